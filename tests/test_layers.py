@@ -24,7 +24,7 @@ LAYERS = [
 ROLE_LAYERS = {
     "core": [
         {"daemon"},
-        {"service", "settings_service", "dashboard"},
+        {"service", "settings_service", "dashboard", "decision_queries"},
         {
             "operator_service",
             "release_server",
@@ -41,8 +41,8 @@ ROLE_LAYERS = {
         {"policy"},
         {"fleet_status", "polling", "relay", "heap_trimmer", "http_server"},
     ],
-    "tower": [{"daemon"}, {"api", "generations"}, {"decisions"}, {"escalation", "deltas"}, {"row"}],
-    "hub": [{"daemon"}, {"deltas", "escalation", "generations"}, {"topology", "coalescer"}],
+    "tower": [{"daemon"}, {"api", "generations", "log"}, {"decisions"}, {"escalation", "deltas"}, {"row"}],
+    "hub": [{"daemon"}, {"deltas", "escalation", "generations", "query_relay"}, {"topology", "coalescer"}],
 }
 
 

@@ -17,6 +17,7 @@ _COMMANDS = {
     "export": ("Models", "models:export_models"),
     "status": ("Operation", "status:show_status"),
     "generations": ("Operation", "releases:list_generations"),
+    "decisions": ("Operation", "decisions:show_decisions"),
     "rollback": ("Operation", "releases:roll_back_generation"),
     "pause": ("Operation", "releases:pause_releases"),
     "resume": ("Operation", "releases:resume_releases"),

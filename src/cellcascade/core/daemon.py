@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 from cellcascade.core.dashboard.server import Dashboard
+from cellcascade.core.decision_queries import DecisionQueries
 from cellcascade.core.heap_trimmer import HeapTrimmer
 from cellcascade.core.http_server import CoreHttpServer
 from cellcascade.core.service import CoreService
@@ -78,5 +79,6 @@ async def run_core(
         if context.fleet.cores_by_id[context.node_id].witness:
             components.append(HttpEndpoints(context))
         else:
+            DecisionQueries(context, router, service.fleet_status)
             components.append(Dashboard(context, service.fleet_status, service.get_status))
         await run_components(context, service, *components)

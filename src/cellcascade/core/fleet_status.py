@@ -13,6 +13,7 @@ from cellcascade.model.training.action_costs import Comparisons
 from cellcascade.model.training.scores import Scores, merge_scores
 from cellcascade.node.context import NodeContext
 from cellcascade.telemetry.actions import list_action_increments
+from cellcascade.telemetry.decision_messages import DecisionQuery, PendingQueries
 from cellcascade.telemetry.escalations import Histograms, sum_histogram_increments
 from cellcascade.telemetry.messages import (
     COUNTER_NAMES,
@@ -133,6 +134,7 @@ class FleetStatus:
         """By tower ID, the hub model's scores on the samples of the last round that this site folded."""
         self.is_generation_healthy: Callable[[int], bool] = lambda generation: True
         """Set by the releaser. A tower's reports of a healthy generation are kept until a newer one is healthy."""
+        self.list_queries: Callable[[str, HubReport], list[DecisionQuery]] = lambda machine_id, report: []
         self._context = context
         self._reports: dict[str, NodeReports] = {}
         """Includes disconnected nodes, so that the fallbacks of an outage are counted when it ends."""
@@ -230,7 +232,7 @@ class FleetStatus:
         self.store_core_report(peer.node_id, report)
         return Empty()
 
-    async def _handle_report(self, peer: Peer, report: HubReport) -> Empty:
+    async def _handle_report(self, peer: Peer, report: HubReport) -> PendingQueries:
         fleet, now_s = self._context.fleet, asyncio.get_running_loop().time()
         hub_id = fleet.get_hub(peer.node_id).id
         self._store_report(self._connected_machines, peer.node_id, report.machine, now_s)
@@ -242,7 +244,7 @@ class FleetStatus:
                     self._update_totals(fleet.get_hub(tower_id).id, [tower_id])
                 self._counted_reports[tower_id] = msgspec.msgpack.encode(tower_report)
             self._store_report(self._connected_towers, tower_id, tower_report, now_s)
-        return Empty()
+        return PendingQueries(self.list_queries(peer.node_id, report))
 
     async def _handle_summary_request(self, peer: Peer, request: Empty) -> FleetSummary:
         return await self.get_summary()

@@ -5,6 +5,7 @@ from pathlib import Path
 from cellcascade.hub.deltas.service import DeltaService
 from cellcascade.hub.escalation.worker_pool import WorkerPool
 from cellcascade.hub.generations.sync import HubGenerationSync
+from cellcascade.hub.query_relay import add_answer_handler
 from cellcascade.link.datagram.hub_link import HubLink
 from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
@@ -30,13 +31,15 @@ async def run_hub(
         sync: HubGenerationSync = HubGenerationSync(
             context, transport, router, credentials.keyring, workers.set_generations
         )
+        telemetry = HubTelemetry(context, transport, router, sync.get_load_reports)
+        add_answer_handler(transport, router, telemetry)
         node = run_components(
             context,
             link,
             workers,
             sync,
             DeltaService(context, transport, router, sync, CertificateSigner(credentials)),
-            HubTelemetry(context, transport, router, sync.get_load_reports),
+            telemetry,
             SettingsSync(context, transport, router, settings),
             CertificateMonitor(context, credentials),
             HttpServer(context, credentials, router),

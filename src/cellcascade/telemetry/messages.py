@@ -16,6 +16,7 @@ from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.action_costs import Comparisons
 from cellcascade.model.training.scores import ClassCounts, Scores
 from cellcascade.protocol.client import ErrorCode, FallbackReason
+from cellcascade.telemetry.decision_messages import PendingQueries
 from cellcascade.telemetry.escalations import HISTOGRAM_BYTES, MISS_CAUSES
 
 LINK_COUNTERS = ("link_bytes_total:up", "link_bytes_total:down")
@@ -37,6 +38,8 @@ COUNTER_NAMES = (
     "client_errors_total:protocol",
     "overflow_rows_total",
     "standby_escalated_total",
+    "expired_outcomes_total",
+    *(f"unlogged_decisions_total:{name}" for name in ("rare_action", "escalation_or_fallback", "unclassified")),
 )
 """Keys of `NodeContext.metrics`, in wire order. A change other than an append needs new method versions."""
 _COUNTER_INDICES = {name: index for index, name in enumerate(COUNTER_NAMES)}
@@ -134,6 +137,6 @@ class HubReport(msgspec.Struct, frozen=True, array_like=True):
     """By tower ID. The core ignores the IDs that are neither towers nor guests of the sender's hub."""
 
 
-REPORT_TOWER = Method("telemetry.tower.v2", NodeReport, Empty, (Role.TOWER,))
-REPORT_HUB = Method("telemetry.hub.v2", HubReport, Empty, (Role.HUB,))
+REPORT_TOWER = Method("telemetry.tower.v2", NodeReport, PendingQueries, (Role.TOWER,))
+REPORT_HUB = Method("telemetry.hub.v2", HubReport, PendingQueries, (Role.HUB,))
 REPORT_CORE = Method("telemetry.core.v1", NodeReport, Empty, (Role.CORE,))

@@ -13,12 +13,13 @@ from cellcascade import __version__
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.generation.waiting import consume_event
-from cellcascade.link.rpc import CallError, Empty, Peer, RejectedError, RetryLaterError, Router, Transport
+from cellcascade.link.rpc import CallError, Peer, RejectedError, RetryLaterError, Router, Transport
 from cellcascade.model.training.action_costs import Comparisons
 from cellcascade.model.training.scores import Scores, summarize_scores
 from cellcascade.node.context import NodeContext
 from cellcascade.node.site_tasks import run_for_each_site
 from cellcascade.telemetry.actions import read_action_counts
+from cellcascade.telemetry.decision_messages import DecisionQuery, PendingQueries
 from cellcascade.telemetry.escalations import MISS_CAUSES, STAGES, EscalationAccount
 from cellcascade.telemetry.messages import (
     COUNTER_NAMES,
@@ -51,6 +52,7 @@ class TowerTelemetry:
         account: EscalationAccount | None = None,
         get_comparisons: Callable[[], Comparisons | None] = lambda: None,
     ) -> None:
+        self.on_queries: Callable[[str, list[DecisionQuery]], None] = lambda machine_id, queries: None
         self._context = context
         self._transport = transport
         self._get_scores = get_scores
@@ -123,7 +125,8 @@ class TowerTelemetry:
             histograms=self._account.encode_histograms(),
         )
         try:
-            await self._transport.call_method(machine.id, REPORT_TOWER, report, TOWER_REPORT_TIMEOUT_S)
+            response = await self._transport.call_method(machine.id, REPORT_TOWER, report, TOWER_REPORT_TIMEOUT_S)
+            self.on_queries(machine.id, response.queries)
         except CallError:
             self._machine_index += 1
 
@@ -138,6 +141,8 @@ class HubTelemetry:
         router: Router,
         get_load_reports: Callable[[], dict[int, LoadReport]] = dict,
     ) -> None:
+        self.queries_by_site: dict[str, list[DecisionQuery]] = {}
+        """From each site's last response."""
         self._context = context
         self._transport = transport
         self._get_load_reports = get_load_reports
@@ -154,9 +159,10 @@ class HubTelemetry:
             await _send_reports(self._context, partial(self._send_report, site_id))
         finally:
             del self._unsent_by_site[site_id]
+            self.queries_by_site.pop(site_id, None)
             self._unreachable_site_ids.discard(site_id)
 
-    async def _handle_report(self, peer: Peer, report: NodeReport) -> Empty:
+    async def _handle_report(self, peer: Peer, report: NodeReport) -> PendingQueries:
         fleet = self._context.fleet
         hub_id = fleet.get_hub(self._context.node_id).id
         if not (fleet.is_tower_of_hub(peer.node_id, hub_id) or fleet.is_guest_of_hub(peer.node_id, hub_id)):
@@ -165,9 +171,10 @@ class HubTelemetry:
             report = replace(report, loads={})
         for unsent in self._unsent_by_site.values():
             unsent[peer.node_id] = report
-        if self._unreachable_site_ids:  # The tower moves on to a machine that may reach every site.
+        queries = [item for items in self.queries_by_site.values() for item in items if item.tower_id == peer.node_id]
+        if self._unreachable_site_ids and not queries:  # The tower moves on to a machine that may reach every site.
             raise RetryLaterError("a core site is unreachable")
-        return Empty()
+        return PendingQueries(queries)
 
     async def _send_report(self, site_id: str, report: NodeReport) -> None:
         """A failed report is not repeated: the core would take an old report as proof that its tower is connected."""
@@ -177,9 +184,11 @@ class HubTelemetry:
         percents = tuple(None if ratio is None else round(100 * ratio) for ratio in ratios)
         report = replace(report, loads=self._get_load_reports(), worker_utilization_percents=percents)
         try:
-            await self._transport.call_method(site_id, REPORT_HUB, HubReport(report, towers))
+            response = await self._transport.call_method(site_id, REPORT_HUB, HubReport(report, towers))
+            self.queries_by_site[site_id] = response.queries
             self._unreachable_site_ids.discard(site_id)
         except CallError:
+            self.queries_by_site.pop(site_id, None)
             self._unreachable_site_ids.add(site_id)
 
 

@@ -22,6 +22,8 @@ from cellcascade.tower.deltas.sender import DeltaSender
 from cellcascade.tower.deltas.tower_model import TowerModel
 from cellcascade.tower.deltas.training import TowerTrainer
 from cellcascade.tower.generations.sync import TowerGenerationSync
+from cellcascade.tower.log.responder import QueryResponder
+from cellcascade.tower.log.writer import DecisionLog
 
 
 async def run_tower(
@@ -49,6 +51,9 @@ async def run_tower(
     service.replay.load_baseline = sync.load_baseline
     service.replay.on_earlier_model = trainer.scorer.set_baseline
     trainer.list_requests = service.replay.recent_rows.list_features
+    decision_log = DecisionLog(context, service.history)
+    responder = QueryResponder(context, link, decision_log)
+    telemetry.on_queries = responder.set_queries
     await drain_before_cancel(
         run_components(
             context,
@@ -58,6 +63,8 @@ async def run_tower(
             service,
             service.replay,
             service.history,
+            decision_log,
+            responder,
             sync,
             telemetry,
             SettingsSync(context, link, Router(), settings),

@@ -1,0 +1,152 @@
+"""Moves sealed blocks from the history to the disk. A background job compresses them, and one thread writes them."""
+
+import asyncio
+import contextlib
+import math
+from concurrent.futures import ThreadPoolExecutor
+
+from msgspec.structs import replace
+
+from cellcascade.background.jobs import run_job
+from cellcascade.config.decision_log import DecisionLogSettings
+from cellcascade.generation.waiting import consume_event
+from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
+from cellcascade.node.notifier import Notifier
+from cellcascade.telemetry.decision_messages import DecisionCounts
+from cellcascade.tower.decisions.history import Block, DecisionHistory
+from cellcascade.tower.log.batches import ESCALATED, RARE, Batch, count_decisions, create_action_counts, encode_batches
+from cellcascade.tower.log.store import LogStore
+
+FLUSH_INTERVAL_S = 5.0
+MAX_PENDING_ROWS = 120_000
+MAX_PENDING_BLOCKS = 120
+"""While the disk or the background process stalls, the oldest blocks beyond these limits are dropped."""
+CONDITION = "decision_log_incomplete"
+_MAX_JOB_BYTES = 1 << 20
+"""The event loop copies a job's arguments, so more inputs than this go to another job."""
+_RELABEL_DELAY_S = 0.1
+"""An HTTP response can wait this long for its slowest row, and then replace the records of the others."""
+_STOP_TIMEOUT_S = 2.0
+_DISK_THREAD = ThreadPoolExecutor(1)
+"""A stalled disk must occupy neither the background process nor the default threads, which a rollback needs."""
+
+
+class DecisionLog:
+    """Only `run` uses the disk. Until it starts, decisions wait in memory."""
+
+    def __init__(self, context: NodeContext, history: DecisionHistory) -> None:
+        self.unsaved_counts: dict[int, DecisionCounts] = {}
+        """By hour, the dropped decisions that no index counts yet."""
+        self._context = context
+        self._history = history
+        self._blocks: list[Block] = []
+        self._action_counts = create_action_counts()
+        self._store: LogStore | None = None
+        self._failures = FailureLog(context.log, "decision_log_failed")
+        self._flush_requested = asyncio.Event()
+        self._flushed = Notifier()
+        self._flushed_s = -math.inf
+        """When the last finished flush began."""
+        history.on_sealed = self._add_block
+
+    async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        try:
+            while True:
+                start_s = loop.time()
+                self._history.seal_blocks()
+                blocks = self._blocks.copy()
+                await asyncio.sleep(_RELABEL_DELAY_S if blocks else 0)
+                await self._flush_blocks(blocks, is_last=False)
+                self._flushed_s = start_s
+                self._flushed.notify_waiters()
+                await consume_event(self._flush_requested, FLUSH_INTERVAL_S)
+        except asyncio.CancelledError:
+            self._history.seal_blocks()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._flush_blocks(self._blocks.copy(), is_last=True), _STOP_TIMEOUT_S)
+            raise
+
+    async def wait_for_flush(self, timeout_s: float) -> bool:
+        """Return whether each decision so far has been written or counted as dropped within `timeout_s`."""
+        now_s = asyncio.get_running_loop().time()
+        self._flush_requested.set()
+        return await self._flushed.wait_until(lambda: self._flushed_s >= now_s, timeout_s)
+
+    def _add_block(self, block: Block) -> None:
+        if not self._context.fleet.decision_log.max_size_mb:
+            return
+        self._blocks.append(block)
+        while (
+            len(self._blocks) > MAX_PENDING_BLOCKS
+            or sum(len(item.decision_types) for item in self._blocks) > MAX_PENDING_ROWS
+        ):
+            batch = count_decisions(self._blocks.pop(0))
+            self._count_drops(batch, written_parts=None)
+            self._context.set_condition(CONDITION, "the disk or the background process is too slow for the log")
+
+    async def _flush_blocks(self, blocks: list[Block], is_last: bool) -> None:
+        loop, settings, problem = asyncio.get_running_loop(), self._context.fleet.decision_log, None
+        try:
+            batches = await self._encode_blocks(blocks, settings.store_inputs, is_last)
+        except OSError as error:  # The blocks stay pending.
+            self._failures.record_failure(error)
+            return
+        unsaved, self.unsaved_counts = [Batch(item) for item in self.unsaved_counts.values()], {}
+        arguments = settings, batches, unsaved, is_last, loop.time()
+        results, failure = await loop.run_in_executor(_DISK_THREAD, self._write_batches, *arguments)
+        for batch, parts in zip(batches, results[: len(batches)], strict=True):
+            self._count_drops(batch, parts)
+            if {RARE, ESCALATED}.intersection(batch.parts).difference(parts or ()):
+                problem = "the limits in [decision_log] are dropping escalations, fallbacks or rare actions"
+        for batch, parts in zip(unsaved, results[len(batches) :], strict=True):
+            if parts is None:
+                self._keep_counts(batch)
+        if failure:
+            self._failures.record_failure(failure)
+        elif batches:
+            self._failures.record_success()
+        self._context.set_condition(CONDITION, f"cannot write the decision log: {failure}" if failure else problem)
+
+    async def _encode_blocks(self, blocks: list[Block], store_inputs: bool, is_last: bool) -> list[Batch]:
+        groups: list[list[Block]] = []
+        for block in blocks:
+            if not groups or sum(len(item.features) for item in groups[-1]) * store_inputs > _MAX_JOB_BYTES:
+                groups.append([])
+            groups[-1].append(block if store_inputs else replace(block, features=bytearray()))
+        batches: list[Batch] = []
+        run_function = asyncio.to_thread if is_last else run_job  # The background process may have got the signal too.
+        for group in groups:
+            encoded, self._action_counts = await run_function(encode_batches, group, self._action_counts)
+            batches += encoded
+        self._blocks = [block for block in self._blocks if block not in blocks]
+        return batches
+
+    def _write_batches(
+        self, settings: DecisionLogSettings, batches: list[Batch], unsaved: list[Batch], is_last: bool, now_s: float
+    ) -> tuple[list[list[str] | None], OSError | None]:
+        """Return the written parts of each batch, or None if it has no index entry, and the error that ended the work.
+
+        Counts alone wait until a batch has records, because their entries could use up a small write limit.
+        """
+        results: list[list[str] | None] = [None] * (len(batches) + len(unsaved))
+        try:
+            store = self._store = self._store or LogStore(self._context.disk, now_s)
+            store.apply_settings(settings, now_s)
+            for index, batch in enumerate([*batches, *unsaved]):
+                if (parts := store.select_parts(batch)) or is_last or any(results):
+                    results[index] = list(store.append_batch(batch, parts))
+        except OSError as error:
+            return results, error
+        return results, None
+
+    def _count_drops(self, batch: Batch, written_parts: list[str] | None) -> None:
+        for name, count in batch.decisions.counts.items():
+            key = "logged_decisions_total" if name in (written_parts or ()) else "unlogged_decisions_total"
+            self._context.metrics[f"{key}:{name}"] += count
+        if written_parts is None:
+            self._keep_counts(batch)
+
+    def _keep_counts(self, batch: Batch) -> None:
+        self.unsaved_counts[batch.hour] = batch.decisions.merge(self.unsaved_counts.get(batch.hour))

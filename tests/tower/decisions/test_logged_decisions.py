@@ -1,0 +1,85 @@
+"""The log holds what the decision service has sent, and a replay reproduces it."""
+
+import asyncio
+
+import msgspec
+import numpy as np
+import pytest
+
+from cellcascade.admin.decision_records import decode_records
+from cellcascade.admin.decision_replay import DecisionReplayer
+from cellcascade.background.jobs import run_to_completion
+from cellcascade.config.decision_log import DecisionLogSettings
+from cellcascade.protocol.client import FallbackReason, Source, get_decision_dtype
+from cellcascade.storage.file_disk import FileDisk
+from cellcascade.telemetry.decision_messages import DecisionQuery
+from cellcascade.tower.log.search import search_log
+from cellcascade.tower.log.writer import DecisionLog
+from tests.cascade import CLASS_COUNT, compute_expected, create_pair, draw_features
+from tests.telemetry.support import run_components
+
+FEATURES = draw_features(60)
+TYPES = np.arange(60) % 2
+
+
+@pytest.fixture
+async def read_log(tower, tmp_path):
+    context, settings = tower.context, DecisionLogSettings(min_free_mb=0, store_inputs=True)
+    context.disk, context.fleet = FileDisk(tmp_path), msgspec.structs.replace(context.fleet, decision_log=settings)
+    log = DecisionLog(context, tower.service.history)
+
+    async def read_records():
+        assert await log.wait_for_flush(20)
+        answer = run_to_completion(search_log(context.disk, DecisionQuery(1, "tower", includes_inputs=True), []))
+        return sorted(decode_records(answer), key=lambda record: record.request_id)
+
+    async with run_components(log):
+        yield read_records
+
+
+async def test_log_has_each_final_decision_once_with_both_models_probabilities(tower, client, read_log):
+    decisions = await client.request_decisions(TYPES, FEATURES)
+    await tower.activate_generation(2)
+    tower.held_responses = asyncio.Queue()
+    call = asyncio.create_task(client.request_decisions(TYPES[:30], FEATURES[:30]))
+    await tower.held_responses.get()
+    tower.now_ns += 58_000_000
+    decisions += await call
+    await tower.service.drain()
+    records, pair = await read_log(), create_pair(1)
+    assert {record.source for record in records} == set(Source)
+    for index, (record, decision) in enumerate(zip(records, decisions, strict=True)):
+        if index < 60 or decision.reason is FallbackReason.TIMEOUT:  # The client has relabelled the others as late.
+            assert (record.source, record.reason) == (decision.source, decision.reason)
+        for name in ("request_id", "generation", "action", "action_name", "tower_confidence"):
+            assert getattr(record, name) == getattr(decision, name)
+        row, decision_type = FEATURES[[index % 60]], TYPES[index % 60]
+        assert (tuple(record.probabilities), record.features.tolist()) == (decision.probabilities, row[0].tolist())
+        expected = compute_expected(create_pair(record.generation).tower, row, decision_type)[0]
+        assert record.tower_probabilities == pytest.approx(expected, abs=1e-5)
+        expected = compute_expected(pair.hub, row, decision_type)[0] if record.source is Source.ESCALATED else None
+        assert record.hub_probabilities == pytest.approx(expected, abs=1e-5)
+
+
+@pytest.mark.parametrize("generation", [1, 2])
+async def test_replay_gives_what_the_tower_serves_with_that_generation(tower, client, read_log, generation):
+    await client.request_decisions(TYPES, FEATURES)
+    records = await read_log()
+    await tower.activate_generation(generation)
+    DecisionReplayer(generation, create_pair(generation)).replay_records(records)
+    for record, decision in zip(records, await client.request_decisions(TYPES, FEATURES), strict=True):
+        assert (record.replay.source, record.replay.action) == (decision.source, decision.action)
+        assert record.replay.probabilities == pytest.approx(decision.probabilities, abs=1e-5)
+
+
+async def test_log_has_the_fallbacks_to_which_the_tower_relabels_a_late_http_response(tower, read_log):
+    def encode_late(local_records, records):
+        tower.now_ns += 70_000_000
+        return np.frombuffer(b"".join(records), get_decision_dtype(CLASS_COUNT))
+
+    sent = await tower.service.build_response([0] * 60, FEATURES, lambda: 0, encode_late)
+    records = await read_log()
+    assert {record.reason for record in records} == {FallbackReason.LOCAL_DEADLINE, FallbackReason.TIMEOUT}
+    assert [(record.source, record.reason, record.probabilities) for record in records] == list(
+        zip(sent["source"], sent["reason"], sent["probabilities"].tolist(), strict=True)
+    )

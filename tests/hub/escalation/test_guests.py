@@ -5,10 +5,9 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from cellcascade.lab.checker.links import LinkChecker
-from cellcascade.lab.checker.violations import Violations
 from tests.tower.escalation.standby_fleet import (
     SLOW_HUB_COSTS,
+    check_budgets,
     count_misses,
     create_two_hubs,
     describe_fault,
@@ -27,14 +26,6 @@ def keep_machines(fleet, *machine_ids):
 
 def get_totals(fleet, machine_id):
     return fleet.machines[machine_id].workers[0].loop.get_totals()
-
-
-def check_budgets(fleet):
-    violations = Violations()
-    checker = LinkChecker(fleet.network.links.fleet, violations)
-    for name, traffic in fleet.network.meter.list_traffic():
-        checker.check_link(name, traffic)
-    return {link_class: max(ratios) for link_class, ratios in checker.ratios.items()}
 
 
 @pytest.mark.parametrize(

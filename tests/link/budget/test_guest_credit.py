@@ -48,8 +48,8 @@ def test_guest_that_fails_over_gets_credit_at_once_although_home_towers_lease_th
     for now_s in range(10):
         for tower_id in plan.link_rates:
             allocator.grant_credit(tower_id, IDLE if plan.is_guest(tower_id) else NORMAL, now_s)
-    rates = [3 * allocator.grant_credit(f"tower-1-{index}", NORMAL, 9.01) for index in range(10)]
-    assert min(rates) == pytest.approx(plan.failover_rate / 10, rel=0.01)
+    rates = [3 * allocator.grant_credit(f"tower-1-{index}", SATURATED, 9.01) for index in range(10)]
+    assert min(rates) == pytest.approx(plan.guest_pool_rate / 10, rel=0.01)
 
 
 def test_access_link_that_carries_all_towers_gives_each_guest_its_link_rate():

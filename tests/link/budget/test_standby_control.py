@@ -51,12 +51,7 @@ def test_guest_keeps_its_rate_at_a_hub_that_has_learned_of_its_move_first():
         assert count_misses(fleet, 4, 12) == 0
 
 
-UNUSED_GUARANTEE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the hub deducts a guaranteed rate that the guest does not know of"
-)
-
-
-@pytest.mark.parametrize("has_hub_learned_of_move", [False, pytest.param(True, marks=UNUSED_GUARANTEE)])
+@pytest.mark.parametrize("has_hub_learned_of_move", [False, True])
 def test_guest_keeps_its_rate_on_an_access_link_whose_credit_pool_is_fully_leased(has_hub_learned_of_move):
     faults, links = [describe_fault("kill", "hub-0-*", 1, 20)], {"hub_access_budget_mbps": 4}
     with create_two_hubs(12, (200, 400), (1, 3), faults, fleet={"links": links}) as fleet:

@@ -1,5 +1,7 @@
 """Two hubs in virtual time. The towers of `hub-0` are the guests of `hub-1`, and the reverse."""
 
+from cellcascade.lab.checker.links import LinkChecker
+from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.virtual.fleet import create_fleet
 
 SLOW_HUB_COSTS = {"hub_call_us": 1000, "hub_row_us": 250, "worker_datagram_us": 5, "worker_iteration_us": 20}
@@ -34,6 +36,14 @@ def describe_fault(kind, targets, at_s, duration_s, **fields):
 
 def sum_metric(fleet, name, prefix="tower-0-"):
     return sum(tower.context.metrics.get(name, 0) for key, tower in fleet.towers.items() if key.startswith(prefix))
+
+
+def check_budgets(fleet):
+    violations = Violations()
+    checker = LinkChecker(fleet.network.links.fleet, violations)
+    for name, traffic in fleet.network.meter.list_traffic():
+        checker.check_link(name, traffic)
+    return {link_class: max(ratios) for link_class, ratios in checker.ratios.items()}
 
 
 def count_misses(fleet, start_s=0, end_s=None, towers="hub0"):

@@ -60,10 +60,10 @@ class LinkBudget:
         self._refilled_s = now_s
         self.set_rate(rate_bytes_per_s, now_s)
 
-    def set_limits(self, limits: ClassLimits, now_s: float) -> None:
+    def set_limits(self, limits: ClassLimits, rate_bytes_per_s: float, now_s: float) -> None:
         """`limits` must have the same classes in the same order."""
         self._limits = limits
-        self.set_rate(self.rate_bytes_per_s, now_s)
+        self.set_rate(rate_bytes_per_s, now_s)
 
     def set_rate(self, rate_bytes_per_s: float, now_s: float) -> None:
         assert rate_bytes_per_s > 0
@@ -79,6 +79,11 @@ class LinkBudget:
         """Return a size of request plus response that `reserve_bytes` accepts now."""
         self._refill_buckets(now_s)
         return max(0, int(min(self._up[traffic_class].tokens, self._down[traffic_class].tokens)))
+
+    def is_full(self, traffic_class: TrafficClass, now_s: float) -> bool:
+        self._refill_buckets(now_s)
+        buckets = self._up[traffic_class], self._down[traffic_class]
+        return all(bucket.tokens >= bucket.capacity - bucket.outstanding for bucket in buckets)
 
     def reserve_bytes(self, traffic_class: TrafficClass, request_bytes: int, response_bytes: int, now_s: float) -> bool:
         """Pay for one exchange, or return False. The caller passes the same sizes to `release_bytes` later."""

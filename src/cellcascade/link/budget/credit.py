@@ -1,22 +1,30 @@
 """Max-min fair credit for an oversubscribed access link, granted by one hub machine from its static share."""
 
 import math
-from collections import deque
 from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.link.budget.tower_budget import CREDIT_LEASE_S, ESCALATION_SHARE, GUEST_RATE_BYTES_PER_S, AccessPlan
+from cellcascade.link.budget.tower_budget import (
+    CREDIT_LEASE_S,
+    ESCALATION_SHARE,
+    GUEST_LEASE_S,
+    GUEST_RATE_BYTES_PER_S,
+    AccessPlan,
+    Entitlement,
+)
 from cellcascade.link.datagram.frames import Demand
 
 ESCALATION_HEADROOM = 2.0
 """A tower reports the escalations that it sent, so one that is limited by its credit doubles it with each report."""
-SYNC_RESERVE_SHARE = 0.25
-"""The part of `AccessPlan.failover_rate` that even transfers leave unleased."""
+SYNC_RESERVE_SHARE = 0.1
+"""The part of `AccessPlan.guest_pool_rate` that even transfers leave unleased."""
+_SHIFTED_SHARE = 0.085
+"""Of its entitlement, a home tower takes this much headroom from its own transfers, which leaves it to guests."""
 ALLOCATION_INTERVAL_S = 0.25
-MAX_LEASES_PER_TOWER = 16
+MAX_LEASES_PER_TOWER = 32
 
 Rates = NDArray[np.float64]
 
@@ -41,15 +49,23 @@ def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocatio
     def raise_rates(lower: Rates, upper: Rates, offsets: Rates | float, reserved_rate: float) -> Rates:
         lower = _equalize_rates(lower, np.where(is_guest, lower, upper), offsets, total - reserved_rate)
         if is_guest.any():
-            return _equalize_rates(lower, np.where(is_guest, upper, lower), offsets, total - reserved_rate)
+            max_total = np.where(is_guest, guaranteed, lower).sum() + plan.guest_pool_rate
+            upper = np.where(is_guest, upper, lower)
+            return _equalize_rates(lower, upper, offsets, min(total - reserved_rate, max_total))
         return lower
 
     escalation_rates = np.clip(peak * ESCALATION_HEADROOM / ESCALATION_SHARE, guaranteed, limits)
-    rates = raise_rates(guaranteed, escalation_rates, 0.0, 0.0)
+    entitled_rates = np.array([plan.entitlements.get(tower_id, Entitlement()).rate for tower_id in demands])
+    shifted_rates = np.maximum(peak / ESCALATION_SHARE, escalation_rates - _SHIFTED_SHARE * entitled_rates)
+    rates = raise_rates(guaranteed, np.clip(shifted_rates, guaranteed, escalation_rates), 0.0, 0.0)
+    rates = raise_rates(rates, escalation_rates, 0.0, 0.0)
     escalation_credit = zip(demands, (rates - guaranteed).tolist(), strict=True)
-    reserved_rate = max(plan.failover_rate - (rates - guaranteed)[is_guest].sum(), 0.0)
+    guest_rate = (rates - guaranteed)[is_guest].sum()
     sync_rates = np.where(is_syncing, limits, rates)
-    rates = raise_rates(rates, sync_rates, np.minimum(mean, rates), SYNC_RESERVE_SHARE * reserved_rate)
+    rates = raise_rates(
+        rates, sync_rates, np.minimum(mean, rates), max(SYNC_RESERVE_SHARE * plan.guest_pool_rate - guest_rate, 0.0)
+    )
+    reserved_rate = max(plan.guest_pool_rate - guest_rate, 0.0)
     is_idle_guest = is_guest & (peak == 0)
     rates = raise_rates(rates, np.where(is_idle_guest, rates, limits), escalation_rates - limits.max(), reserved_rate)
     total_rates = dict(zip(demands, (rates - guaranteed).tolist(), strict=True))
@@ -76,16 +92,25 @@ class CreditAllocator:
         self._machine_count = machine_count
         self._first_grant_s = now_s + CREDIT_LEASE_S  # Leases from before a restart have expired by then.
         self._demands: dict[str, tuple[float, Demand]] = {}
-        self._leases: dict[str, deque[tuple[float, int]]] = {}
+        self._leases: dict[str, list[tuple[float, int]]] = {}
         self._committed_rates: dict[str, int] = {}
         self._allocation = Allocation({}, {})
         self._allocated_s = -math.inf
 
-    def grant_credit(self, tower_id: str, demand: Demand, now_s: float) -> int:
-        """Return the bytes per second that `tower_id` may add to its guaranteed rate for CREDIT_LEASE_S."""
+    def grant_guest_credit(self, tower_id: str, demand: Demand, now_s: float) -> tuple[int, float]:
+        """Return the credit and its duration for a tower whose standby this hub is, according to the tower.
+
+        If the hub has learned of the tower's move first, the credit includes the guaranteed rate of a home tower.
+        """
+        lease_s = GUEST_LEASE_S if self.plan.pool_rate else CREDIT_LEASE_S
+        unused_rate = self.plan.guaranteed_rates.get(tower_id, GUEST_RATE_BYTES_PER_S) - GUEST_RATE_BYTES_PER_S
+        return self.grant_credit(tower_id, demand, now_s, lease_s) + int(unused_rate / self._machine_count), lease_s
+
+    def grant_credit(self, tower_id: str, demand: Demand, now_s: float, lease_s: float = CREDIT_LEASE_S) -> int:
+        """Return the bytes per second that `tower_id` may add to its guaranteed rate for `lease_s`."""
         if tower_id not in self.plan.link_rates:
             return 0
-        if not self.plan.pool_rate:  # A tower that has not learned of its move to this hub still needs guest credit.
+        if not self.plan.pool_rate:
             return int(self.plan.link_rates[tower_id])
         _, previous = self._demands.get(tower_id, (0.0, Demand(0, 0, False)))
         has_jumped = demand.peak_escalation_bytes_per_s > 4 * previous.peak_escalation_bytes_per_s
@@ -109,10 +134,10 @@ class CreditAllocator:
         if self.plan.is_guest(tower_id):
             available_rate -= self._compute_escalation_deficit(tower_id, includes_guests=False)
         rate = max(0, int(min(target_rate, available_rate, priority_limit)))
-        leases = self._leases.setdefault(tower_id, deque())
+        leases = self._leases.setdefault(tower_id, [])
         if len(leases) >= MAX_LEASES_PER_TOWER:
             return 0
-        leases.append((now_s + CREDIT_LEASE_S, rate))
+        leases.append((now_s + lease_s, rate))
         self._committed_rates[tower_id] = max(committed_rate, rate)
         return rate
 
@@ -126,8 +151,7 @@ class CreditAllocator:
 
     def _update_allocation(self, now_s: float) -> None:
         for leases in self._leases.values():
-            while leases and leases[0][0] <= now_s:
-                leases.popleft()
+            leases[:] = [(expiry_s, rate) for expiry_s, rate in leases if expiry_s > now_s]
         self._leases = {tower_id: leases for tower_id, leases in self._leases.items() if leases}
         self._committed_rates = {tower_id: max(rate for _, rate in leases) for tower_id, leases in self._leases.items()}
         self._demands = {

@@ -1,11 +1,13 @@
 """How the budgets of a tower's link and of its hub's access link are divided."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from cellcascade.config.fleet import Fleet, Hub
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
 from cellcascade.link.budget.buckets import (
+    BUDGET_WINDOW_S,
     ClassLimit,
     ClassLimits,
     TrafficClass,
@@ -16,13 +18,14 @@ ESCALATION_SHARE = 0.8
 CONTROL_SHARE = 0.05
 GUARANTEED_ACCESS_SHARE = 0.4
 """The part of an oversubscribed access link that is divided equally, and that towers use without credit."""
-GUEST_ACCESS_SHARE = 1 / 3
-"""The credit pool of an access link that only guests oversubscribe. A lost hub's towers are spread over three hubs."""
-FAILOVER_ACCESS_SHARE = 0.1
+GUEST_ACCESS_SHARE = 0.25
+"""The part of the home towers' entitlements that a hub lends. With more, a lost machine would cost escalations."""
+LENDING_BURST_S = 1.1
+"""A home tower's further burst, as time at the rate that it lends. It lasts until the guests' leases have ended."""
 GUEST_RATE_BYTES_PER_S = 3000
 """What a tower may exchange with its standby hub without credit: heartbeats, probes, polls and reports."""
 MIN_TOWER_RATE_BYTES_PER_S = 5000
-CREDIT_LEASE_S = 3.5
+CREDIT_LEASE_S, GUEST_LEASE_S = 3.5, 1.1
 IPV6_TCP_HEADER_BYTES = 72
 
 
@@ -45,6 +48,39 @@ def build_tower_limits(settings: LinkSettings) -> ClassLimits:
     }
 
 
+class Entitlement(NamedTuple):
+    """The rate that a home tower would have without guests, in bytes per second, and its burst for lending it."""
+
+    rate: float = 0.0
+    burst_bytes: int = 0
+
+
+def compute_class_limits(settings: LinkSettings, rate: float, entitlement: Entitlement) -> tuple[ClassLimits, float]:
+    """Return the limits and the nominal rate of a LinkBudget that carries `rate` in total.
+
+    Below `entitlement.rate`, transfers and then control traffic give up their shares, so that escalations keep theirs.
+    The burst of `entitlement` is paid from `rate`.
+    """
+    rate -= entitlement.burst_bytes / BUDGET_WINDOW_S
+    limits = dict(build_tower_limits(settings))
+    escalation, control, handshake, sync = [limit.rate_share * rate for limit in limits.values()]
+    spare_rate = sync + max(control + handshake - MIN_TOWER_RATE_BYTES_PER_S, 0.0)
+    shifted_rate = min(max(ESCALATION_SHARE * entitlement.rate - escalation, 0.0), spare_rate)
+    rates = [
+        escalation + shifted_rate,
+        control - max(shifted_rate - sync, 0.0),
+        handshake,
+        max(sync - shifted_rate, 0.0),
+    ]
+    nominal_rate = rate + shifted_rate / ESCALATION_SHARE
+    for (traffic_class, limit), class_rate in zip(limits.items(), rates, strict=True):
+        burst_bytes = entitlement.burst_bytes if traffic_class is TrafficClass.ESCALATION else 0
+        limits[traffic_class] = ClassLimit(
+            class_rate / nominal_rate, limit.burst_s * rate / nominal_rate, limit.fixed_bytes + burst_bytes
+        )
+    return limits, nominal_rate
+
+
 @dataclass(frozen=True)
 class AccessPlan:
     """The rates of one hub's towers in bytes per second. The hub and its home towers compute the same plan."""
@@ -55,8 +91,10 @@ class AccessPlan:
     """What each home tower may use without credit. A guest may use GUEST_RATE_BYTES_PER_S."""
     pool_rate: float
     """What the hub's machines grant as credit, in equal static shares. Zero unless the link is oversubscribed."""
-    failover_rate: float = 0.0
-    """The part of the pool that is not leased as surplus, so that guests get credit as soon as they fail over."""
+    guest_pool_rate: float = 0.0
+    """The part of the pool that guests may hold together. It is not leased as surplus, so a failover finds it free."""
+    entitlements: dict[str, Entitlement] = field(default_factory=dict)
+    """Of the home towers, if guests share the pool with them."""
 
     def is_guest(self, tower_id: str) -> bool:
         return tower_id not in self.guaranteed_rates
@@ -83,12 +121,15 @@ def plan_access_link(fleet: Fleet, hub: Hub) -> AccessPlan:
         message = f"the {access_mbps} Mbps access budget of {hub.id!r} is too small for {len(home_rates)} towers"
         guests = f" and {len(guest_rates)} guests; raise it, or change the guests' standby_hub"
         raise InputError(message + guests if guest_rates else message)
-    home_rate = sum(home_rates.values())
-    if round(home_rate) <= round(compute_link_rate(access_mbps, limits, len(home_rates))):
-        share = min((1 - GUEST_ACCESS_SHARE) * access_rate / max(home_rate, 1), 1)
-        guaranteed = {tower_id: share * rate for tower_id, rate in home_rates.items()}
-    else:
-        limit = GUARANTEED_ACCESS_SHARE * equal_rate
-        guaranteed = {tower_id: min(rate, limit) for tower_id, rate in home_rates.items()}
-    failover_rate = min(FAILOVER_ACCESS_SHARE * access_rate, sum(guest_rates.values()))
-    return AccessPlan(link_rates, guaranteed, access_rate - sum(guaranteed.values()), failover_rate)
+    exclusive_rate = compute_link_rate(access_mbps, limits, len(home_rates))
+    is_oversubscribed = round(sum(home_rates.values())) > round(exclusive_rate)
+    max_rate = exclusive_rate / len(home_rates) if is_oversubscribed else exclusive_rate
+    entitled_rates = {tower_id: min(rate, max_rate) for tower_id, rate in home_rates.items()}
+    kept_share = min((1 - GUEST_ACCESS_SHARE) * access_rate / max(sum(entitled_rates.values()), 1), 1)
+    guaranteed = {tower_id: kept_share * rate for tower_id, rate in entitled_rates.items()}
+    burst_s = LENDING_BURST_S * (1 - kept_share)
+    entitlements = {key: Entitlement(rate, int(burst_s * rate)) for key, rate in entitled_rates.items() if guest_rates}
+    guest_pool_rate = min(access_rate - sum(guaranteed.values()), sum(guest_rates.values()))
+    if is_oversubscribed:
+        guaranteed = {key: min(rate, GUARANTEED_ACCESS_SHARE * equal_rate) for key, rate in home_rates.items()}
+    return AccessPlan(link_rates, guaranteed, access_rate - sum(guaranteed.values()), guest_pool_rate, entitlements)

@@ -27,6 +27,8 @@ HEARTBEAT_REQUEST = struct.Struct("!BII?")
 """Kind and a Demand."""
 HEARTBEAT_RESPONSE = struct.Struct("!II")
 """The session's age in milliseconds, and credit in bytes per second."""
+GUEST_HEARTBEAT_RESPONSE = struct.Struct("!IIH")
+"""The same, and the duration of the lease in milliseconds."""
 
 
 class RequestKind(IntEnum):
@@ -38,6 +40,8 @@ class RequestKind(IntEnum):
     LONG_INVOKE = 5
     ECHO = 6
     """The response is the same frame. It tests the path MTU."""
+    GUEST_HEARTBEAT = 7
+    """A HEARTBEAT to the standby hub. The tower counts on no guaranteed rate there, whatever the hub's settings say."""
 
 
 class ResponseKind(IntEnum):

@@ -26,7 +26,13 @@ from cellcascade.link.datagram.envelope import (
     SessionTable,
     SessionUpdate,
 )
-from cellcascade.link.datagram.frames import HEARTBEAT_REQUEST, HEARTBEAT_RESPONSE, Demand, RequestKind
+from cellcascade.link.datagram.frames import (
+    GUEST_HEARTBEAT_RESPONSE,
+    HEARTBEAT_REQUEST,
+    HEARTBEAT_RESPONSE,
+    Demand,
+    RequestKind,
+)
 from cellcascade.link.datagram.key_exchange import SESSION_LIFETIME_S, KeyGrant, KeyServer
 from cellcascade.link.datagram.raw_clock import measure_raw_offset_s
 from cellcascade.link.identity.credentials import Credentials, PeerCertificate
@@ -41,6 +47,7 @@ SESSION_CHECK_INTERVAL_S = 0.5
 CONTROL_POLL_INTERVAL_S = 0.025
 TRANSFER_POLL_INTERVAL_S = 0.004
 TRANSFER_IDLE_TIMEOUT_S = 0.05
+_HEARTBEAT_KINDS = RequestKind.HEARTBEAT, RequestKind.GUEST_HEARTBEAT
 
 
 @dataclass(slots=True)
@@ -162,7 +169,7 @@ class HubLink:
             session, frame = self._sessions[request.session.session_id], request.payload
             if not frame or frame[0] == RequestKind.ECHO:
                 self._send_response(request, frame)
-            elif len(frame) == HEARTBEAT_REQUEST.size and frame[0] == RequestKind.HEARTBEAT:
+            elif len(frame) == HEARTBEAT_REQUEST.size and frame[0] in _HEARTBEAT_KINDS:
                 self._send_response(request, self._answer_heartbeat(session.update, frame, now_s))
             else:
                 session.calls.handle_frame(frame, partial(self._send_response, request), now_s)
@@ -179,8 +186,11 @@ class HubLink:
         if demand.is_syncing:  # On a slow link, a call can wait for minutes behind the tower's other calls.
             self._router.sync_times[update.tower_id] = asyncio.get_running_loop().time()
             self._sessions[update.session_id].calls.syncing_s = now_s
-        credit = self._credit.grant_credit(update.tower_id, demand, now_s)
-        return HEARTBEAT_RESPONSE.pack(int((now_s + measure_raw_offset_s() - update.created_s) * 1000), credit)
+        age_ms = int((now_s + measure_raw_offset_s() - update.created_s) * 1000)
+        if frame[0] == RequestKind.HEARTBEAT:
+            return HEARTBEAT_RESPONSE.pack(age_ms, self._credit.grant_credit(update.tower_id, demand, now_s))
+        credit, lease_s = self._credit.grant_guest_credit(update.tower_id, demand, now_s)
+        return GUEST_HEARTBEAT_RESPONSE.pack(age_ms, credit, int(lease_s * 1000))
 
     def _reset_unknown_session(self, datagram: bytes, address: Any) -> None:
         """Echo the exchange ID, which tells a tower that this machine restarted and that it needs a new key."""

@@ -120,14 +120,13 @@ class LinkScheduler:
         overhead_bytes = ip_udp_header_bytes + ENVELOPE_BYTES + self.settings.tunnel_overhead_bytes
         self.datagram_overhead_bytes = max(self.datagram_overhead_bytes, overhead_bytes)
 
-    def set_tunnel_overhead(self, overhead_bytes: int, now_s: float) -> None:
+    def set_tunnel_overhead(self, overhead_bytes: int) -> None:
         """Count `overhead_bytes` for every later datagram, as far as the MTU of the start-up leaves room for it."""
         overhead_bytes = min(overhead_bytes, self.settings.mtu_bytes - MIN_IP_PACKET_BYTES)
         if change_bytes := overhead_bytes - self.settings.tunnel_overhead_bytes:
             self.settings = replace(self.settings, tunnel_overhead_bytes=overhead_bytes)
             self.datagram_overhead_bytes += change_bytes
             self.mtu = PathMtu(MIN_IP_PACKET_BYTES + overhead_bytes, self.settings.mtu_bytes)
-            self.budget.set_limits(build_tower_limits(self.settings), now_s)
 
     def list_live_machines(self) -> list[MachineState]:
         """Return the hub machines that have a session. The caller detects a slow or unresponsive one."""

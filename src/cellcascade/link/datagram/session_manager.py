@@ -11,13 +11,18 @@ from cellcascade.link.budget.buckets import LinkBudget, TrafficClass
 from cellcascade.link.budget.tower_budget import (
     CONTROL_SHARE,
     CREDIT_LEASE_S,
-    GUEST_RATE_BYTES_PER_S,
     compute_handshake_bytes,
     plan_access_link,
 )
+from cellcascade.link.datagram.access_credit import HEARTBEAT_INTERVAL_S, RENEWAL_INTERVAL_S, AccessCredit, Lease
 from cellcascade.link.datagram.envelope import CALL_CHANNEL, IPV6_UDP_HEADER_BYTES
 from cellcascade.link.datagram.flow import Exchange
-from cellcascade.link.datagram.frames import HEARTBEAT_REQUEST, HEARTBEAT_RESPONSE, Demand, RequestKind
+from cellcascade.link.datagram.frames import (
+    GUEST_HEARTBEAT_RESPONSE,
+    HEARTBEAT_REQUEST,
+    HEARTBEAT_RESPONSE,
+    RequestKind,
+)
 from cellcascade.link.datagram.key_exchange import HANDSHAKE_TIMEOUT_S, SESSION_LIFETIME_S, request_key
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.link.datagram.path_monitor import PathMonitor
@@ -27,8 +32,8 @@ from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import CallError, RejectedError, RetryLaterError, UnreachableError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.resolver import resolve_host
+from cellcascade.node.timer import Timer
 
-HEARTBEAT_INTERVAL_S = 1.0
 MAX_CLOCK_SAMPLE_INTERVAL_S = 4.0
 HEARTBEAT_LIFETIME_S = HANDSHAKE_TIMEOUT_S
 """The first estimate of the hub's clock lags by up to the duration of the handshake."""
@@ -57,14 +62,16 @@ class SessionManager:
         self._credentials = credentials
         self._tls_context = credentials.get_client_context()
         self._scheduler = scheduler
-        self._mean_demand_bytes_per_s = self._peak_demand_bytes_per_s = 0.0
+        self._credit: AccessCredit = AccessCredit(scheduler, home._credit if home else None)
+        self._renewal_timer = Timer(self._renew_credit)
+        self._is_renewal_scheduled = False
+        self._heartbeat_response = GUEST_HEARTBEAT_RESPONSE if home else HEARTBEAT_RESPONSE
         self._paths = paths
         self._on_session = on_session
         self._heartbeat_allowance_bytes = 0.0
         self._connecting: set[MachineState] = set()
         self._is_check_requested: asyncio.Event = home._is_check_requested if home else asyncio.Event()
         self._fleet: Fleet | None = None
-        self._guaranteed_rate = self._link_rate = self._access_rate = scheduler.budget.rate_bytes_per_s
         self._budget_waiter_count = 0
         if home:
             home._standby, scheduler.on_activation = self, self._request_credit
@@ -88,6 +95,10 @@ class SessionManager:
                 )
                 try:
                     await self._is_check_requested.wait()
+                except asyncio.CancelledError:
+                    for manager in managers:
+                        manager._renewal_timer.set_time(math.inf)
+                    raise
                 finally:
                     timer.cancel()
 
@@ -102,7 +113,7 @@ class SessionManager:
     def _check_machines(self, tasks: asyncio.TaskGroup, is_heartbeat_due: bool, now_s: float) -> None:
         if is_heartbeat_due:
             self._update_rate(now_s)
-            self._update_demand()
+            self._credit.update_demand()
             self._paths.check_paths(now_s)
             self._send_due_heartbeats(now_s)
         for machine in self._scheduler.machines.values():
@@ -111,11 +122,19 @@ class SessionManager:
                 tasks.create_task(self._connect_machine(machine))
 
     def _request_credit(self) -> None:
-        """An idle standby has no lease. It will get about the rows that the home hub has had, so ask for that now."""
-        assert self._home
-        self._peak_demand_bytes_per_s = max(self._peak_demand_bytes_per_s, self._home._peak_demand_bytes_per_s)
+        """An idle standby has no lease, so ask for one when it becomes active."""
+        self._credit.adopt_home_demand()
         for machine in self._scheduler.list_live_machines():
             self._send_heartbeat(machine, time.monotonic())
+
+    def _renew_credit(self) -> None:
+        """These heartbeats are additional, so they wait for the calls that need control budget."""
+        now_s, self._is_renewal_scheduled = time.monotonic(), False
+        self._update_rate(now_s)
+        if self._credit.sample_urgency(now_s) and now_s > self._scheduler.control_blocked_s + RENEWAL_INTERVAL_S:
+            for machine in self._scheduler.machines.values():
+                if machine.is_responsive(now_s) and machine.missed_heartbeat_count < REKEY_MISSED_HEARTBEATS:
+                    self._send_heartbeat(machine, now_s)
 
     def _apply_fleet(self) -> None:
         """Follow a changed fleet file: budgets, re-homing, replaced machines, revoked and renewed certificates."""
@@ -123,7 +142,7 @@ class SessionManager:
         if fleet is self._fleet:
             return
         self._fleet = fleet
-        self._scheduler.set_tunnel_overhead(fleet.links.tunnel_overhead_bytes, time.monotonic())
+        self._scheduler.set_tunnel_overhead(fleet.links.tunnel_overhead_bytes)
         if (tls_context := self._credentials.get_client_context()) is not self._tls_context:
             self._tls_context = tls_context
             for machine in self._scheduler.machines.values():
@@ -133,11 +152,9 @@ class SessionManager:
         standby_hub = fleet.get_standby_hub(tower_id)
         if self._home:
             self._home._apply_fleet()
-            self._guaranteed_rate, self._link_rate = GUEST_RATE_BYTES_PER_S, self._home._link_rate
         elif home_hub:
-            plan = plan_access_link(fleet, home_hub)
-            self._guaranteed_rate, self._link_rate = plan.guaranteed_rates[tower_id], plan.link_rates[tower_id]
-        self._scheduler.model.set_budget(self._link_rate)
+            self._credit.set_plan(plan_access_link(fleet, home_hub), tower_id)
+        self._scheduler.model.set_budget(self._credit.link_rate)
         kept_ids = {entry.id for hub in (home_hub, standby_hub) if hub for entry in hub.machines}
         for machine_id in self._known_machines.keys() - kept_ids:
             self._known_machines.pop(machine_id).session = None
@@ -153,29 +170,10 @@ class SessionManager:
         self._update_rate(time.monotonic())
         self.request_check()
 
-    def _update_demand(self) -> None:
-        scheduler = self._scheduler
-        rate, scheduler.escalation_demand_bytes = scheduler.escalation_demand_bytes / HEARTBEAT_INTERVAL_S, 0
-        if self._home:  # The home hub keeps the credit with which these rows can return.
-            self._home._scheduler.escalation_demand_bytes += round(rate * HEARTBEAT_INTERVAL_S)
-        self._mean_demand_bytes_per_s += 0.1 * (rate - self._mean_demand_bytes_per_s)
-        self._peak_demand_bytes_per_s = max(rate, 0.9 * self._peak_demand_bytes_per_s)
-
     def _update_rate(self, now_s: float) -> None:
-        """Use the leases that stay valid until the next heartbeat, when this runs again.
-
-        The home hub's budget also pays for the standby's exchanges, so the standby's rate replaces a lost hub's credit.
-        """
-        leases = [
-            machine
-            for machine in self._scheduler.machines.values()
-            if machine.credit_expiry_s > now_s + HEARTBEAT_INTERVAL_S
-        ]
-        rate = self._access_rate = self._guaranteed_rate + sum(machine.credit_bytes_per_s for machine in leases)
-        if self._standby and self._standby._scheduler.machines and not self._scheduler.is_hub_reachable(now_s):
-            rate = max(rate, self._standby._access_rate)
-        if (rate := min(self._link_rate, rate)) != self._scheduler.budget.rate_bytes_per_s:
-            self._scheduler.budget.set_rate(rate, now_s)
+        if self._credit.update_rate(now_s) and not self._is_renewal_scheduled:
+            self._is_renewal_scheduled = True
+            self._renewal_timer.set_time(now_s + RENEWAL_INTERVAL_S)
 
     def _send_due_heartbeats(self, now_s: float) -> None:
         """While a control call waits for budget, heartbeats get half of the control share, and take turns.
@@ -184,9 +182,9 @@ class SessionManager:
         A silent hub gets a tenth while the other hub's calls wait.
         """
         scheduler = self._scheduler
-        size_bytes = HEARTBEAT_REQUEST.size + HEARTBEAT_RESPONSE.size + 2 * scheduler.datagram_overhead_bytes
+        size_bytes = HEARTBEAT_REQUEST.size + self._heartbeat_response.size + 2 * scheduler.datagram_overhead_bytes
         must_yield = scheduler.must_yield_control(now_s)
-        rate_bytes_per_s = self._link_rate / 10 if must_yield else scheduler.budget.rate_bytes_per_s / 2
+        rate_bytes_per_s = self._credit.link_rate / 10 if must_yield else scheduler.budget.rate_bytes_per_s / 2
         refill_bytes = CONTROL_SHARE * rate_bytes_per_s * HEARTBEAT_INTERVAL_S
         self._heartbeat_allowance_bytes = min(self._heartbeat_allowance_bytes, size_bytes) + refill_bytes
         machines = [machine for machine in scheduler.machines.values() if self._is_heartbeat_due(machine, now_s)]
@@ -202,28 +200,22 @@ class SessionManager:
         """Without credit to renew, heartbeats only track the clock, so they slow down as the session ages."""
         session = machine.session
         is_silent = now_s > machine.answered_s + 2 * HEARTBEAT_INTERVAL_S
-        if session is None or is_silent or self._needs_credit(now_s):
+        if session is None or is_silent or self._credit.is_needed(now_s):
             return True
         interval_s = min((now_s - session.created_s) / 4, MAX_CLOCK_SAMPLE_INTERVAL_S)
         return now_s >= session.synchronized_s + interval_s
-
-    def _needs_credit(self, now_s: float) -> bool:
-        if self._home:
-            return self._scheduler.is_active(now_s) or not self._home._scheduler.is_hub_reachable(now_s)
-        return self._guaranteed_rate < self._link_rate
 
     def _send_heartbeat(self, machine: MachineState, now_s: float) -> None:
         if machine.session is None or now_s > machine.session.created_s + SESSION_LIFETIME_S:
             machine.session = None
             return
-        is_syncing = self._scheduler.sync_call_count > 0
-        demand = Demand(int(self._mean_demand_bytes_per_s), int(self._peak_demand_bytes_per_s), is_syncing)
+        kind = RequestKind.GUEST_HEARTBEAT if self._home else RequestKind.HEARTBEAT
         exchange = self._scheduler.send_request(
             machine,
             CALL_CHANNEL,
             TrafficClass.CONTROL,
-            HEARTBEAT_REQUEST.pack(RequestKind.HEARTBEAT, *demand),
-            HEARTBEAT_RESPONSE.size,
+            HEARTBEAT_REQUEST.pack(kind, *self._credit.get_demand()),
+            self._heartbeat_response.size,
             partial(self._handle_heartbeat, machine, machine.session),
             now_s,
             now_s + HEARTBEAT_LIFETIME_S,
@@ -235,11 +227,12 @@ class SessionManager:
     def _handle_heartbeat(
         self, machine: MachineState, session: TowerSession, frame: bytes, exchange: Exchange, now_s: float
     ) -> None:
-        if len(frame) != HEARTBEAT_RESPONSE.size:
+        if len(frame) != self._heartbeat_response.size:
             return
-        hub_elapsed_ms, machine.credit_bytes_per_s = HEARTBEAT_RESPONSE.unpack(frame)
+        hub_elapsed_ms, rate, *lease_ms = self._heartbeat_response.unpack(frame)
         machine.heartbeat_round_trip_s = max(exchange.get_round_trip_s(), 0.0)
-        machine.credit_expiry_s = exchange.sent_s + CREDIT_LEASE_S  # The hub counts from a later instant.
+        lease_s = lease_ms[0] / 1000 if lease_ms else CREDIT_LEASE_S
+        self._credit.leases[machine.machine_id] = Lease(rate, exchange.sent_s, lease_s)
         session.synchronize_clock(hub_elapsed_ms / 1000, exchange.sent_s, now_s)
         self._update_rate(now_s)
 

@@ -82,8 +82,6 @@ class MachineState:
     address_index: int = 0
     """Which of the host's IP addresses the next key exchange uses."""
     outstanding_control_bytes: int = 0
-    credit_bytes_per_s: int = 0
-    credit_expiry_s: float = 0.0
 
     def is_live(self) -> bool:
         return self.session is not None and not self.is_reset

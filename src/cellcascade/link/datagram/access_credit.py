@@ -1,0 +1,113 @@
+"""A tower's demand for one hub's access link, and the rate that the hub's leases give it. It performs no I/O."""
+
+import math
+from typing import NamedTuple
+
+from cellcascade.link.budget.buckets import TrafficClass
+from cellcascade.link.budget.credit import ESCALATION_HEADROOM
+from cellcascade.link.budget.tower_budget import (
+    CREDIT_LEASE_S,
+    ESCALATION_SHARE,
+    AccessPlan,
+    Entitlement,
+    compute_class_limits,
+)
+from cellcascade.link.datagram.frames import Demand
+from cellcascade.link.datagram.link_scheduler import LinkScheduler
+
+HEARTBEAT_INTERVAL_S = 1.0
+RENEWAL_INTERVAL_S = 0.25
+"""Replaces HEARTBEAT_INTERVAL_S for a guest's short leases, and for a home tower that needs lent credit back."""
+_DEMAND_JUMP_FACTOR = 1.5
+"""Over RENEWAL_INTERVAL_S, a smaller rise above the peak demand is noise."""
+
+
+class Lease(NamedTuple):
+    rate: int
+    start_s: float
+    """When the heartbeat was sent. The hub counts from a later instant."""
+    duration_s: float
+
+
+class AccessCredit:
+    def __init__(self, scheduler: LinkScheduler, home: "AccessCredit | None" = None) -> None:
+        """The credit with the standby hub gets that with the `home` hub."""
+        self.leases: dict[str, Lease] = {}
+        """The latest one of each machine."""
+        self.link_rate = self._guaranteed_rate = self._access_rate = scheduler.budget.rate_bytes_per_s
+        self._scheduler = scheduler
+        self._home = home
+        self._standby: AccessCredit | None = None
+        self._entitlement = Entitlement()
+        self._has_burst = False
+        self._mean_demand = self._peak_demand = 0.0
+        self._sampled_bytes, self._sampled_s = 0, -math.inf
+        if home:
+            home._standby, self.link_rate = self, home.link_rate
+
+    def set_plan(self, plan: AccessPlan, tower_id: str) -> None:
+        """`plan` is that of the home hub."""
+        self._guaranteed_rate, self.link_rate = plan.guaranteed_rates[tower_id], plan.link_rates[tower_id]
+        self._entitlement = plan.entitlements.get(tower_id, Entitlement())
+        if self._standby:
+            self._standby.link_rate = self.link_rate
+
+    def get_demand(self) -> Demand:
+        return Demand(int(self._mean_demand), int(self._peak_demand), self._scheduler.sync_call_count > 0)
+
+    def is_needed(self, now_s: float) -> bool:
+        if self._home:
+            return self._scheduler.is_active(now_s) or not self._home._scheduler.is_hub_reachable(now_s)
+        return self._guaranteed_rate < self.link_rate
+
+    def adopt_home_demand(self) -> None:
+        """A standby that becomes active will get about the rows that the home hub has had."""
+        assert self._home
+        self._peak_demand = max(self._peak_demand, self._home._peak_demand)
+
+    def update_demand(self) -> None:
+        """The caller runs this once in HEARTBEAT_INTERVAL_S."""
+        demand_bytes, self._scheduler.escalation_demand_bytes = self._scheduler.escalation_demand_bytes, 0
+        self._sampled_bytes -= demand_bytes
+        if self._home:  # The home hub keeps the credit with which these rows can return.
+            self._home._scheduler.escalation_demand_bytes += demand_bytes
+            self._home._sampled_bytes += demand_bytes
+        self._mean_demand += 0.1 * (demand_bytes / HEARTBEAT_INTERVAL_S - self._mean_demand)
+        self._peak_demand = max(demand_bytes / HEARTBEAT_INTERVAL_S, 0.9 * self._peak_demand)
+
+    def sample_urgency(self, now_s: float) -> bool:
+        """Return whether heartbeats are due after RENEWAL_INTERVAL_S. A home tower's then report its present demand."""
+        if self._home:
+            return self._scheduler.is_active(now_s)
+        demand_bytes = self._scheduler.escalation_demand_bytes
+        demand = (demand_bytes - self._sampled_bytes) / max(now_s - self._sampled_s, RENEWAL_INTERVAL_S)
+        self._sampled_bytes, self._sampled_s = demand_bytes, now_s
+        if demand > _DEMAND_JUMP_FACTOR * self._peak_demand:
+            self._peak_demand = demand
+        return ESCALATION_HEADROOM * self._peak_demand > ESCALATION_SHARE * self._scheduler.budget.rate_bytes_per_s
+
+    def update_rate(self, now_s: float) -> bool:
+        """Use the leases that stay valid until the next call. Return whether it is due after RENEWAL_INTERVAL_S.
+
+        The home hub's budget also pays for the standby's exchanges, so the standby's rate replaces a lost hub's credit.
+        """
+        scheduler, rate, needs_renewal = self._scheduler, self._guaranteed_rate, False
+        for lease in filter(None, map(self.leases.get, scheduler.machines)):
+            is_short = lease.duration_s < CREDIT_LEASE_S
+            if lease.start_s + lease.duration_s > now_s + (RENEWAL_INTERVAL_S if is_short else HEARTBEAT_INTERVAL_S):
+                rate += lease.rate
+            needs_renewal |= is_short and (rate > self._guaranteed_rate or scheduler.is_active(now_s))
+        self._access_rate = rate
+        if self._standby and self._standby._scheduler.machines and not scheduler.is_hub_reachable(now_s):
+            rate = max(rate, self._standby._access_rate)
+        rate, entitlement = min(self.link_rate, rate), self._entitlement
+        limits, nominal_rate = compute_class_limits(scheduler.settings, rate, entitlement)
+        is_lending = round(nominal_rate) < round(entitlement.rate)
+        # A window may have begun with the burst, so the tower pays for it until a full bucket has given it back.
+        self._has_burst = is_lending or (
+            self._has_burst and not scheduler.budget.is_full(TrafficClass.ESCALATION, now_s)
+        )
+        if entitlement.burst_bytes and not self._has_burst:
+            limits, nominal_rate = compute_class_limits(scheduler.settings, rate, Entitlement(entitlement.rate))
+        scheduler.budget.set_limits(limits, nominal_rate, now_s)
+        return needs_renewal or is_lending

@@ -49,3 +49,40 @@ syncs once per lease renewed its largest lease indefinitely, so no credit became
 escalations now leaves room for what other towers' escalations still lack. In a 20-tower model of that run, the busy
 tower reached its link rate within 5 s on all 8 seeds; before, 6 seeds stayed at 16% to 88% of it. The change only
 lowers a grant, so the budget bound is the same.
+
+## Guests cost home towers answers
+
+With standby hubs, the reference hub (150 x 2 Mbps on 300 Mbps) needs credit, and lent a third of its link. A home tower whose demand jumped waited for its
+next heartbeat, for the guests' leases of 3.5 s, and for another heartbeat. With a machine down it had 87% of its budget.
+
+The 10 s window sets the bound. If guests hold a rate g for a time L after home towers have jumped to their full rate, g x L must fit what the home
+towers' escalations leave of the window, which is about one second of the link. So a large g needs a short L, and some class must pay.
+
+| Option | Result |
+| --- | --- |
+| Lend only the share of transfers | Computed: guests get 9% of the link. The towers of a lost hub need 20% in an avalanche |
+| A larger burst, with the leases unchanged | Computed: 14% |
+| An overdraft from the unused tokens of the last 10 s | Computed: 16 to 25%. A restarted tower forgets its debt, which breaks the budget |
+| A tower takes over a silent machine's share | Not built. It must first outwait every lease that the machine may grant behind a one-way cut, about 12 s |
+| Guests' leases of 1.1 s, transfers give up their share, and a burst (chosen) | 24% for guests |
+
+These are answers in the 12 s after four home towers jump from 50 rows/s, beside four saturated guests. They are from virtual time, with 200 features.
+
+| Access budget, rows/s of a home tower | No guests | Before | After |
+| --- | --- | --- | --- |
+| 8 Mbps, 700 | 33,480 (all) | 31,442 | 33,480 |
+| The same with a machine down | 33,480 | 30,534 | 33,480 |
+| 8 Mbps, 1,200 (saturated) | 39,799 | 34,577 | 39,757 |
+| The same with a machine down | 39,657 | 31,280 | 39,647 |
+| 5 Mbps, 400 | 19,028 (all) | 16,379 | 19,028 |
+
+Home towers no longer need surplus for a jump, so the guests' whole part stays free, instead of 10% of the link. Three guests at 800 rows/s beside nine
+home towers at 100, on 18 Mbps, are on time with 99.93% from 1 s after the loss, instead of 90.9%. With the home towers at 800 too, it is 39% instead of 2%.
+In 48 random runs with jumps, downloads, loss, restarts and partitions, the fullest access window was 93.6%.
+
+Wrong turns:
+
+- Paying for the burst in the access plan slowed every rollout by 3%. A tower now pays only while it lends, and until its bucket is full again.
+- Taking each quarter second's demand as the peak raised it by noise. Home towers at 40% load then claimed the whole pool, and a guest lost 1,132 of 1,200 rows.
+
+The cost: guests on an oversubscribed link could take up to 60% of it while the home towers were idle, and now get 25%.

@@ -12,6 +12,9 @@ because they did not combine a failover with a move, or escalations with real po
 | At 0.16 Mbps and 40% escalations, a silent hub stopped the reports and releases of the other | Its polls and heartbeats took the control share | It yields while the other hub's calls wait. In virtual time, 22 calls instead of 4 pass, and 29 without a fault |
 | A healthy import was rejected, and a faulty one stayed in its trial | Towers of a lost hub now vote, also if their standby answers none of their rows | Those towers abstain, unless all use a standby |
 | A rebuilt hub dropped an old delta after one machine had restarted | The hold on its horizon was only in memory | The verdict table stores it |
+| On a fully leased access link, a guest got no credit from a standby that knew of its move | The hub deducted the guaranteed rate of a home tower, which the guest did not use | A guest's heartbeat names its role, and the credit includes that rate |
+| A healthy import was rejected when two of three canary candidates lost their hub | Abstaining guests filled the canary's size limit. A limit of 4 would only have moved the failure to three guests | The limit bounds towers that vote or may have crashed, so up to 8 abstaining ones do not count |
+| After a reverted move off a lost hub, the tower repeated its trial forever | The trial awaited the lost home hub | A revert, which lowers `rehome_count`, also passes through the standby |
 
 **Wrong guesses.**
 

@@ -76,7 +76,7 @@ Closing the worker to guests whenever home towers have lost rows would let each 
 | Credit on demand, from a part that is not leased as surplus (chosen) | No miss from 1 s after the loss, also while all home towers download |
 
 The first guest to ask took the whole free part, and the second missed 267 rows. Its first grant is now an equal share.
-When home towers and guests saturate the link in the same second, the home towers lose 9% for 3.5 s, until the guests' leases end. After that they lose nothing.
+When home towers and guests saturated the link in the same second, the home towers lost 9% for 3.5 s. [access-link-credit.md](access-link-credit.md#guests-cost-home-towers-answers) has the fix.
 
 ## Runs on a busy machine
 

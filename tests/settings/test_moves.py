@@ -8,8 +8,10 @@ from cellcascade.admin.packages import build_packages
 from cellcascade.admin.push import HubInUseError
 from cellcascade.admin.tower_changes import plan_hub_move
 from cellcascade.errors import InputError
-from cellcascade.link.rpc import Peer, RetryLaterError
-from cellcascade.settings.messages import WRITE_SETTINGS
+from cellcascade.generation.messages import POLL_HUB
+from cellcascade.link.rpc import Peer, RejectedError, RetryLaterError
+from cellcascade.settings.encoding import decode_settings
+from cellcascade.settings.messages import READ_TOWER_SETTINGS, WRITE_SETTINGS
 from tests.local_fleet import format_host
 from tests.settings.settings_fleet import run_fleet
 from tests.waiting import wait_until
@@ -152,3 +154,28 @@ async def test_a_reverted_move_returns_the_towers_to_their_hub(tmp_path):
             )
         await wait_until(lambda: fleet.contexts["mobile"].settings_version == 2, 60)
         assert get_placement(fleet, "mobile", "mobile") == get_placement(fleet, "west-a", "mobile") == ("east", "west")
+
+
+async def test_a_hub_admits_an_unlisted_tower_only_for_its_settings(tmp_path):
+    async with run_fleet(tmp_path, standby_hub=False) as fleet:
+        await fleet.push(lambda deployment: deployment.rehome_tower("mobile", "west"))
+        context, sync = fleet.contexts["east-a"], fleet.syncs["east-a"]
+        await wait_until(lambda: "mobile" not in context.fleet.towers_by_id and context.request_referral("mobile"), 30)
+        peer = Peer("mobile", fleet.stores["mobile"].role)
+
+        package = await sync._read_package(peer, "east")
+
+        assert decode_settings(package).hub_id == "west" and list(package.certificates) == ["mobile"]
+        with pytest.raises(RetryLaterError, match="list no tower with ID mobile"):
+            sync._referrals._check_caller(peer, POLL_HUB.name)
+
+
+async def test_the_core_refers_neither_a_removed_tower_nor_one_whose_move_is_open(tmp_path):
+    async with run_fleet(tmp_path, standby_hub=False) as fleet:
+        await stop_nodes(fleet, TOWER_IDS)
+        await fleet.push(
+            lambda deployment: [deployment.rehome_tower("mobile", "west"), deployment.remove_tower("fixed")]
+        )
+        for tower_id in TOWER_IDS:
+            with pytest.raises(RejectedError, match="without an open move"):
+                await fleet.call_core("a", READ_TOWER_SETTINGS, tower_id, "east-a")

@@ -274,10 +274,7 @@ async def test_a_hub_is_removed_once_a_tower_that_missed_its_move_has_confirmed_
         assert (await fleet.push()).confirmed_count == 8
 
 
-UNLISTED_TOWER = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the former hub no longer lists the tower")
-
-
-@pytest.mark.parametrize("standby_hub", [True, pytest.param(False, marks=UNLISTED_TOWER)])
+@pytest.mark.parametrize("standby_hub", [True, False])
 async def test_a_tower_that_is_restored_from_before_its_move_finds_its_hub(tmp_path, standby_hub):
     async with run_fleet(tmp_path, standby_hub=standby_hub) as fleet:
         image = shutil.copytree(

@@ -133,12 +133,7 @@ def test_a_trial_is_repeated_after_each_outage_and_rarely_for_settings_that_cut_
     assert context.settings_version == 2 * has_valid_settings and len(events) <= 7
 
 
-REPEATED_TRIAL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="each trial of the revert begins at the lost home hub and awaits it"
-)
-
-
-@pytest.mark.parametrize("is_former_hub_down", [False, pytest.param(True, marks=REPEATED_TRIAL)])
+@pytest.mark.parametrize("is_former_hub_down", [False, True])
 def test_the_trial_of_a_reverted_move_to_the_standby_is_not_repeated(tmp_path, is_former_hub_down):
     """Version 1 moves the tower from east to its standby, west. Version 2 is the push's revert."""
     create_deployment(tmp_path, FLEET)

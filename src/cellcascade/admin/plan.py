@@ -18,7 +18,7 @@ from cellcascade.config.fleet import Fleet, Hub, Tower
 from cellcascade.delta.codec import compute_update_bytes
 from cellcascade.generation.transfer_time import MAX_RECOVERY_S, HubLinks
 from cellcascade.link.budget.buckets import BYTES_PER_S_PER_MBPS
-from cellcascade.link.budget.tower_budget import ESCALATION_SHARE
+from cellcascade.link.budget.tower_budget import ESCALATION_SHARE, plan_access_link
 from cellcascade.model.format.rows import compute_encoded_rows_bytes
 from cellcascade.protocol.client import ESCALATED_DEADLINE_NS
 
@@ -62,7 +62,7 @@ class HubPlan(msgspec.Struct, frozen=True):
     avalanche_link_ratio: float
     """Escalation demand in an avalanche, on the fullest of the tower links and the access link."""
     failover_link_ratio: float
-    """`access_link_ratio` after the loss of the hub whose towers add the most load."""
+    """After the loss of the hub whose towers add the most load: of the access link, or of the guests' part of it."""
     rollout_s: float
     recovery_s: float
     cpu_cores: float
@@ -185,9 +185,13 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: ModelP
 
     tower_link_ratio, access_link_ratio = compute_link_ratios(towers, fleet.learning.escalation_share, sync_bytes_per_s)
     guest_groups = list_guest_groups(fleet, hub)
-    guest_ratios = (
-        compute_link_ratios(guests, fleet.learning.escalation_share, sync_bytes_per_s)[1] for guests in guest_groups
+    guest_ratio = max(
+        (compute_link_ratios(guests, fleet.learning.escalation_share, sync_bytes_per_s)[1] for guests in guest_groups),
+        default=0,
     )
+    access = plan_access_link(fleet, hub)
+    access_rate = sum(access.guaranteed_rates.values()) + access.pool_rate
+    guest_pool_ratio = guest_ratio * (access_rate / access.guest_pool_rate) if access.guest_pool_rate else 0
     demand = sum_demand(towers, fleet.learning.escalation_share, worker.cost)
     sizing = size_workers(fleet, hub, worker.cost)
     generation_count = fleet.distribution.resident_generation_limit + 1  # Eviction follows the next generation's load.
@@ -210,7 +214,7 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: ModelP
         access_link_ratio=access_link_ratio,
         core_link_ratio=links.compute_core_transfer_s(core_bytes) / period_s,
         avalanche_link_ratio=max(compute_link_ratios(towers, AVALANCHE_ESCALATION_SHARE, 0, is_compact=True)),
-        failover_link_ratio=access_link_ratio + max(guest_ratios, default=0),
+        failover_link_ratio=max(access_link_ratio + guest_ratio, guest_pool_ratio),
         rollout_s=links.compute_rollout_s(tower_patch_bytes, hub_patch_bytes) + patching_s,
         recovery_s=links.compute_recovery_s(),
         cpu_cores=predict_hub_cores(demand, worker.cost, [machine.worker_count for machine in hub.machines]),
@@ -246,7 +250,7 @@ def _list_hub_warnings(fleet: Fleet, plan: HubPlan) -> Iterator[str]:
     elif plan.avalanche_link_ratio > ESCALATION_SHARE:
         yield f"{plan.id}: an avalanche needs {plan.avalanche_link_ratio:.0%} of a link's budget, so towers will shed"
     if plan.access_link_ratio <= ESCALATION_SHARE < plan.failover_link_ratio:
-        yield f"{plan.id}: a failover needs {plan.failover_link_ratio:.0%} of the access budget, so guests will shed"
+        yield f"{plan.id}: a failover needs {plan.failover_link_ratio:.0%} of the access budget for guests, so they will shed"
     worker_count = min(machine.worker_count for machine in fleet.hubs_by_id[plan.id].machines)
     if plan.required_worker_count is None:
         yield f"{plan.id}: the hub model is too slow for every link; it needs faster cores or a GPU"

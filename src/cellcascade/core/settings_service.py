@@ -59,6 +59,7 @@ class CoreSettingsService(SettingsSync):
                         self._hub_packages[hub_id], self._hub_versions[hub_id] = package, version
         if newest := self._get_newest_package():
             store.restore_revocations(decode_settings(newest))
+        router.add_handler(messages.READ_TOWER_SETTINGS, self._read_tower_package)
         router.add_handler(messages.OFFER_SETTINGS, self._handle_offer)
         router.add_handler(messages.LIST_DRAINED_MACHINES, self._list_drained_machines)
         router.add_handler(messages.WRITE_SETTINGS, self._write_settings)
@@ -114,6 +115,17 @@ class CoreSettingsService(SettingsSync):
     async def _read_package(self, peer: Peer, scope: str) -> Package:
         self._check_caller(peer)
         return self._hub_packages.get(scope) or await super()._read_package(peer, scope)
+
+    async def _read_tower_package(self, peer: Peer, tower_id: str) -> Package:
+        """A tower with an unconfirmed move gets it only from a hub that has recorded it."""
+        self._check_caller(peer)
+        tower = self._context.fleet.towers_by_id.get(tower_id)
+        package = self._hub_packages.get(tower.hub) if tower else None
+        if package is None or tower_id in decode_settings(package).moving_ids:
+            raise RejectedError(f"{self._context.node_id} has no settings of {tower_id[:64]!r} without an open move")
+        if (tower_package := package.select_forwarded(tower_id)) is None:
+            raise RejectedError(f"the settings of {tower_id}'s hub include none for it")
+        return tower_package.restrict_to_node(tower_id)
 
     async def _handle_offer(self, peer: Peer, package: Package) -> Empty:
         """Revocations apply first, so that a full disk does not delay them."""

@@ -37,12 +37,16 @@ class NodeContext:
     """The version of the signed settings that a hub machine offers to towers, or that a tower has been offered."""
     is_parent_standby: bool = False
     """Whether a tower takes releases and settings from its standby hub, and reports to it."""
+    is_parent_responsive: bool = True
+    """Whether the parent answers a tower's generation polls, which carry `offered_settings_version`."""
     revocations_version: int = 0
     """The highest version of signed settings whose revocations are in `fleet`, even if the node has reverted it."""
     unlisted_hub_ids: frozenset[str] = frozenset()
     """On a core node, the hubs that newer settings than `fleet` have added."""
     has_unfolded_deltas: Callable[[], bool] = lambda: True
     """Set on a hub machine. It returns False only if the machine's verdict table is current and has no open entry."""
+    request_referral: Callable[[str], bool] = lambda tower_id: False
+    """Set on a hub machine. It returns whether the machine can pass a tower that `fleet` lacks its settings."""
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     """Counters (names end in `_total`) and gauges. A label value follows a colon: `fallbacks_total:timeout`."""
     conditions: dict[str, str] = field(default_factory=dict)

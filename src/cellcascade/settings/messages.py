@@ -89,6 +89,12 @@ class Package(msgspec.Struct, frozen=True):
     forwarded: list["Package"] = []
     """The packages for towers: those of other hubs, for the towers that are moving to them, and the hub's own."""
 
+    def select_forwarded(self, tower_id: str) -> "Package | None":
+        return next((package for package in self.forwarded if tower_id in package.certificates), None)
+
+    def restrict_to_node(self, node_id: str) -> "Package":
+        return Package(self.body, self.signatures, {node_id: self.certificates.get(node_id, b"")})
+
 
 class CoreSettings(msgspec.Struct, frozen=True):
     newest_version: int
@@ -118,6 +124,8 @@ class NodeProgress(msgspec.Struct, frozen=True, array_like=True):
 LIST_SETTINGS = Method("settings.list.v1", VersionQuery, dict[str, int], tuple(Role))
 """Returns the version of each scope that the caller needs."""
 READ_SETTINGS = Method("settings.read.v1", str, Package, tuple(Role), Priority.SYNC)
+READ_TOWER_SETTINGS = Method("settings.tower.v1", str, Package, (Role.HUB,), Priority.SYNC)
+"""Returns the package of the tower with this ID to a hub that the tower calls although it has moved."""
 OFFER_SETTINGS = Method("settings.offer.v1", Package, Empty, (Role.HUB,), Priority.SYNC)
 """Returns a hub's package to a core site that has lost it."""
 LIST_DRAINED_MACHINES = Method("settings.drained.v1", Empty, list[str], (Role.OPERATOR,))

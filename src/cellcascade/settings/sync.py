@@ -12,6 +12,7 @@ from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Trans
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 from cellcascade.settings.messages import LIST_SETTINGS, OFFER_SETTINGS, READ_SETTINGS, Package, Settings, VersionQuery
+from cellcascade.settings.referrals import Referrals
 from cellcascade.settings.store import SettingsStore
 
 POLL_INTERVAL_COUNT = 2
@@ -39,6 +40,7 @@ class SettingsSync:
         """Set during a tower's trial that began at its home hub. Contact with the standby must not pass that one."""
         self._recorded_version = 0
         """The newest version that two machines of this hub are known to have confirmed."""
+        self._referrals = Referrals(context, transport, router) if store.role is Role.HUB else None
         router.add_handler(LIST_SETTINGS, self._list_versions)
         router.add_handler(READ_SETTINGS, self._read_package)
 
@@ -59,17 +61,18 @@ class SettingsSync:
         return {self._store.get_scope(): self._context.settings_version if request.needs_confirmed else version}
 
     async def _read_package(self, peer: Peer, scope: str) -> Package:
-        package = own_package = self._store.package
+        package = self._store.package
         if package is None or scope != self._store.get_scope():
             raise RetryLaterError(f"{self._context.node_id} holds no settings for {scope[:40]!r}")
         if peer.role is not Role.TOWER:
             return package
         if self._store.is_tower_moving(peer.node_id):
             await self._check_recorded(self._store.get_version())
-        package = next((other for other in package.forwarded if peer.node_id in other.certificates), package)
-        if package is own_package and not self._context.fleet.is_tower_of_hub(peer.node_id, scope):
+        forwarded = package.select_forwarded(peer.node_id)
+        forwarded = forwarded or (self._referrals.get_package(peer.node_id) if self._referrals else None)
+        if forwarded is None and not self._context.fleet.is_tower_of_hub(peer.node_id, scope):
             raise RetryLaterError(f"{self._context.node_id} holds no settings for its guest {peer.node_id}")
-        return Package(package.body, package.signatures, {peer.node_id: package.certificates.get(peer.node_id, b"")})
+        return (forwarded or package).restrict_to_node(peer.node_id)
 
     async def _check_recorded(self, version: int) -> None:
         """Raise RetryLaterError unless two machines of this hub have confirmed `version`.
@@ -100,11 +103,11 @@ class SettingsSync:
             return [core.id for core in fleet.cores if core.id != node_id]
         machine_ids = [machine.id for machine in fleet.get_hub(node_id).machines if machine.id != node_id]
         if self._store.role is Role.TOWER:
-            return (
-                machine_ids
-                if self._is_home_on_trial
-                else [machine.id for machine in self._context.get_parent_hub().machines]
-            )
+            if self._is_home_on_trial:
+                return machine_ids
+            if not self._context.is_parent_responsive and (standby := fleet.get_standby_hub(node_id)):
+                return machine_ids + [machine.id for machine in standby.machines]
+            return [machine.id for machine in self._context.get_parent_hub().machines]
         return [*itertools.chain(*zip(itertools.cycle(fleet.site_ids), machine_ids))]
 
     async def _poll_sources(self) -> None:
@@ -118,6 +121,7 @@ class SettingsSync:
             distribution = context.fleet.distribution
             is_idle_tower = (
                 store.role is Role.TOWER
+                and context.is_parent_responsive
                 and context.settings_version >= max(store.get_version(), context.offered_settings_version)
                 and TOWER_SILENCE_POLL_COUNT * distribution.poll_interval_s <= distribution.settings_trial_s
             )
@@ -156,6 +160,8 @@ class SettingsSync:
                 await self._transport.call_method(source_id, OFFER_SETTINGS, self._store.package)
         if errors:
             raise errors[0]
+        if self._referrals and self._is_site_of_hub(source_id):
+            await self._referrals.fetch_packages(source_id)
 
     def _is_site_of_hub(self, source_id: str) -> bool:
         return self._store.role is Role.HUB and source_id in self._context.fleet.site_ids
@@ -193,6 +199,7 @@ class SettingsSync:
         backoff_factor = 1
         while True:
             trial_s = context.fleet.distribution.settings_trial_s  # Settings on trial cannot extend their own trial.
+            rehome_count = self._get_rehome_count()
             if not store.needs_trial():
                 version, start_time = store.get_version(), loop.time()
                 if store.role is Role.HUB:
@@ -203,10 +210,15 @@ class SettingsSync:
                     start_time
                 )
                 backoff_factor = 2 * backoff_factor if store.repeat_trial() and is_suspect else 1
-            self._is_home_on_trial = not context.is_parent_standby
+            # The revert of a move lowers the count. It may return the tower to a lost hub, and to its standby.
+            self._is_home_on_trial = not context.is_parent_standby and self._get_rehome_count() >= rehome_count
             while store.needs_trial():
                 await self._run_trial(trial_s)
             self._is_home_on_trial = False
+
+    def _get_rehome_count(self) -> int:
+        tower = self._context.fleet.towers_by_id.get(self._context.node_id)
+        return tower.rehome_count if tower else 0
 
     async def _run_trial(self, trial_s: float) -> None:
         """Confirm the settings once a node of each role that this node was in contact with is in contact again."""

@@ -65,7 +65,7 @@ def test_canary_set_grows_by_one_tower_at_a_time(generation):
     serving_ids = set(list(fleet.towers_by_id)[::2])
     state = start_canary_stage(CoreState(release=Release(sequence=1, head=generation, released=1)), fleet, serving_ids)
     for expected_count in (2, 3):
-        state = state.update_release(canary_rank_limit=find_wider_rank_limit(state.release, fleet, serving_ids))
+        state = state.update_release(canary_rank_limit=find_wider_rank_limit(state.release, fleet, serving_ids, ()))
         assert [state.release.get_target(key) for key in fleet.towers_by_id].count(generation) == expected_count
 
 

@@ -46,12 +46,7 @@ def test_towers_with_a_home_hub_decide_the_trial_of_a_hub_model(
     run_trial()
 
 
-SPLIT_CANARY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a canary needs two votes, and the guests count toward its size limit"
-)
-
-
-@pytest.mark.parametrize("guest_count", [1, pytest.param(2, marks=SPLIT_CANARY)])
+@pytest.mark.parametrize("guest_count", [1, 2, 6])
 @run_on_core(tower_count=25)
 async def test_healthy_hub_model_passes_although_canary_candidates_lose_their_hub_during_the_trial(core, guest_count):
     """The stage starts with one canary, and `compute_canary_limit` is 3."""

@@ -238,7 +238,8 @@ class Releaser:
         )
         lacks_towers = evidence.node_count < min(2, selection.count_canaries(fleet))
         if evidence.can_add_tower and (evidence.result == "split" or is_stalled or lacks_decisions or lacks_towers):
-            rank_limit = selection.find_wider_rank_limit(release, fleet, self._list_busy_towers())
+            guest_ids = {key for key, node in self._status.get_connected_nodes().items() if is_unanswered_guest(node)}
+            rank_limit = selection.find_wider_rank_limit(release, fleet, self._list_busy_towers(), guest_ids)
             return state.update_release(canary_rank_limit=rank_limit) if rank_limit else None
         return None
 

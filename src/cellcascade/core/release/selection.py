@@ -52,9 +52,17 @@ def start_canary_stage(state: CoreState, fleet: Fleet, serving_ids: Collection[s
     )
 
 
-def find_wider_rank_limit(release: Release, fleet: Fleet, serving_ids: Collection[str]) -> int | None:
-    """Return the `canary_rank_limit` that adds one tower of `serving_ids`, if any is within `compute_canary_limit`."""
-    ranks = rank_towers(fleet, release.head + release.canary_salt)[: compute_canary_limit(fleet)]
+def find_wider_rank_limit(
+    release: Release, fleet: Fleet, serving_ids: Collection[str], abstaining_ids: Collection[str]
+) -> int | None:
+    """Return the `canary_rank_limit` that adds one tower of `serving_ids`, if any is within `compute_canary_limit`.
+
+    That limit bounds the towers that vote or may have crashed. Those of `abstaining_ids` report and have no vote, so
+    up to MAX_REPLACED_CANARY_COUNT of them do not count toward it.
+    """
+    limit = compute_canary_limit(fleet)
+    ranks = rank_towers(fleet, release.head + release.canary_salt)[: limit + MAX_REPLACED_CANARY_COUNT]
+    ranks = [(rank, key) for rank, key in ranks if key not in abstaining_ids][:limit]
     return next((rank + 1 for rank, key in ranks if rank >= release.canary_rank_limit and key in serving_ids), None)
 
 

@@ -12,6 +12,7 @@ from typing import Any
 
 import msgspec
 
+from cellcascade.config.fleet import Role
 from cellcascade.link.budget.credit import CreditAllocator
 from cellcascade.link.budget.tower_budget import plan_access_link
 from cellcascade.link.call_status import run_handler
@@ -55,6 +56,8 @@ class _Session:
     update: SessionUpdate
     certificate: PeerCertificate
     calls: CallServer
+    is_referral: bool
+    """The session of an unlisted tower, which only fetches its settings. Workers do not learn of it."""
 
 
 class HubLink:
@@ -77,7 +80,7 @@ class HubLink:
         self._subscribers.append(callback)
 
     def list_sessions(self) -> list[SessionUpdate]:
-        return [session.update for session in self._sessions.values()]
+        return [session.update for session in self._sessions.values() if not session.is_referral]
 
     async def run(self) -> None:
         machine = self._context.fleet.machines_by_id[self._context.node_id]
@@ -92,9 +95,10 @@ class HubLink:
                 await self._serve_socket()
 
     def _create_session(self, certificate: PeerCertificate) -> KeyGrant:
-        is_guest = self._check_tower(certificate)
+        is_referral = self._is_referred(certificate)
+        is_guest = is_referral or self._check_tower(certificate)
         tower_id = certificate.peer.node_id
-        existing = [update for update in self.list_sessions() if update.tower_id == tower_id]
+        existing = [session for session in self._sessions.values() if session.update.tower_id == tower_id]
         if len(existing) >= SESSIONS_PER_TOWER:
             self._remove_session(existing[0])
         while (session_id := FORMAT_VERSION << 24 | secrets.randbits(24)) in self._sessions:
@@ -102,18 +106,26 @@ class HubLink:
         grant = KeyGrant(session_id, secrets.token_bytes(32))
         update = SessionUpdate(session_id, tower_id, grant.secret, time.monotonic() + measure_raw_offset_s(), is_guest)
         calls = CallServer(self._tasks, partial(run_handler, self._router, self._context.log, certificate.peer))
-        self._sessions[session_id] = _Session(update, certificate, calls)
-        self._publish_update(update)
+        self._sessions[session_id] = session = _Session(update, certificate, calls, is_referral)
+        self._publish_update(session)
         return grant
 
-    def _remove_session(self, update: SessionUpdate) -> None:
-        del self._sessions[update.session_id]
-        self._publish_update(msgspec.structs.replace(update, secret=None))
+    def _remove_session(self, session: _Session) -> None:
+        del self._sessions[session.update.session_id]
+        session.update = msgspec.structs.replace(session.update, secret=None)
+        self._publish_update(session)
 
-    def _publish_update(self, update: SessionUpdate) -> None:
-        self._table.apply_update(update)
-        for callback in self._subscribers:
-            callback(update)
+    def _publish_update(self, session: _Session) -> None:
+        self._table.apply_update(session.update)
+        for callback in () if session.is_referral else self._subscribers:
+            callback(session.update)
+
+    def _is_referred(self, certificate: PeerCertificate) -> bool:
+        """Raise RejectedError for a certificate that is revoked or has expired."""
+        fleet, peer = self._context.fleet, certificate.peer
+        certificate.check_validity(fleet)
+        is_unlisted = peer.role is Role.TOWER and fleet.get_role(peer.node_id) is None
+        return is_unlisted and self._context.request_referral(peer.node_id)
 
     def _check_tower(self, certificate: PeerCertificate) -> bool:
         """Return whether the tower is a guest, or raise RejectedError if it may have no session."""
@@ -137,16 +149,18 @@ class HubLink:
                 link_rates = self._credit.plan.link_rates
                 session.calls.link_rate_bytes_per_s = link_rates.get(session.update.tower_id, math.inf)
                 try:
-                    is_guest = self._check_tower(session.certificate)
+                    if session.is_referral and not self._is_referred(session.certificate):
+                        raise RejectedError("its referral has ended")
+                    is_guest = session.is_referral or self._check_tower(session.certificate)
                 except RejectedError as error:
                     self._context.log.emit_event("session_closed", tower=session.update.tower_id, reason=str(error))
-                    self._remove_session(session.update)
+                    self._remove_session(session)
                     continue
                 if now_s + raw_offset_s > session.update.created_s + SESSION_LIFETIME_S:
-                    self._remove_session(session.update)
+                    self._remove_session(session)
                 elif is_guest != session.update.is_guest:
                     session.update = msgspec.structs.replace(session.update, is_guest=is_guest)
-                    self._publish_update(session.update)
+                    self._publish_update(session)
 
     async def _serve_socket(self) -> None:
         """Read in batches while traffic flows, because one wake-up costs as much as ten or more datagrams."""

@@ -280,12 +280,16 @@ class PeerCertificate:
 
     def check_membership(self, fleet: Fleet) -> None:
         """Raise RejectedError if the certificate is revoked or expired, or if `fleet` does not list its node."""
+        self.check_validity(fleet)
         node_id, role = self.peer.node_id, self.peer.role
+        if role is not Role.OPERATOR and fleet.get_role(node_id) is not role:
+            raise RejectedError(f"the fleet file lists no {role} with ID {node_id}")
+
+    def check_validity(self, fleet: Fleet) -> None:
+        node_id = self.peer.node_id
         if self.serial in fleet.revoked_certificates or self.group_serial in fleet.revoked_certificates:
             raise RejectedError(f"certificate {self.serial} of {node_id} is revoked")
         if self.issuer in fleet.retired_authorities:
             raise RejectedError(f"certificate {self.serial} of {node_id} is from the retired authority {self.issuer!r}")
         if time.time() > self.expiry_unix_s:
             raise RejectedError(f"certificate {self.serial} of {node_id} has expired")
-        if role is not Role.OPERATOR and fleet.get_role(node_id) is not role:
-            raise RejectedError(f"the fleet file lists no {role} with ID {node_id}")

@@ -124,6 +124,7 @@ class HubPoller:
         now_s, reason = asyncio.get_running_loop().time(), hubs.reason
         hubs.update_parent(now_s, context.fleet.distribution, self._recorder.needs_two_machines())
         context.is_parent_standby = hubs.reason is not None
+        context.is_parent_responsive = hubs.get_parent().is_responsive()
         context.metrics["is_parent_standby"] = context.is_parent_standby
         if (parent := hubs.get_parent()).machine_ids == self._parent_ids:
             return

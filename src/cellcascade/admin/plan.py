@@ -250,7 +250,7 @@ def _list_hub_warnings(fleet: Fleet, plan: HubPlan) -> Iterator[str]:
     elif plan.avalanche_link_ratio > ESCALATION_SHARE:
         yield f"{plan.id}: an avalanche needs {plan.avalanche_link_ratio:.0%} of a link's budget, so towers will shed"
     if plan.access_link_ratio <= ESCALATION_SHARE < plan.failover_link_ratio:
-        yield f"{plan.id}: a failover needs {plan.failover_link_ratio:.0%} of the access budget for guests, so they will shed"
+        yield f"{plan.id}: a failover needs {plan.failover_link_ratio:.0%} of the usable budget, so guests will shed"
     worker_count = min(machine.worker_count for machine in fleet.hubs_by_id[plan.id].machines)
     if plan.required_worker_count is None:
         yield f"{plan.id}: the hub model is too slow for every link; it needs faster cores or a GPU"

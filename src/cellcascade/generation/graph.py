@@ -58,6 +58,12 @@ class GenerationGraph:
         chain = self._list_weights_chain(self.manifests[number].weights_source)
         return chain[: chain.index(ancestor.weights_source)] if ancestor.weights_source in chain else None
 
+    def may_contain(self, number: int, ancestor: Manifest) -> bool:
+        """Return False if the manifests show that generation `number` does not extend the weights of `ancestor`."""
+        chain = self._list_weights_chain(self.manifests[number].weights_source)
+        has_gap = chain[-1] not in self.manifests and chain[-1] > ancestor.weights_source
+        return has_gap or ancestor.weights_source in chain
+
     def trace_served_history(self, number: int) -> ServedHistory:
         numbers, repeated = {number}, {number}
         while manifest := self.manifests.get(number):

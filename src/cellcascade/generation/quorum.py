@@ -20,6 +20,8 @@ class Promise(msgspec.Struct, frozen=True, order=True, array_like=True):
     ballot: int = 0
     token: int = 0
     """Random, because two cores can choose the same `ballot`."""
+    replaced_epoch: int = 0
+    """The newest epoch that the recovery has read, unless its own core runs that. A core that still runs it stops."""
 
 
 class Records(msgspec.Struct, frozen=True):

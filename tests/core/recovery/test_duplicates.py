@@ -128,22 +128,23 @@ async def test_backup_returns_the_only_copy_of_a_delta_of_a_destroyed_hub(core):
     assert await count_folds(core, delta, build_pair(), number) == 1
 
 
-class DuplicateFoldError(Exception):
-    """Distinguishes the expected failure from a failure of the test's setup."""
-
-
-@pytest.mark.xfail(strict=True, raises=DuplicateFoldError, reason="a restore does not compare receipts with the ledger")
-@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
-async def test_backup_does_not_return_a_fold_that_was_repeated_after_the_removal_of_its_only_hub(core):
+@pytest.mark.parametrize("later_fold_count", [0, 20])
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS, retained_generations=4)
+async def test_backup_does_not_return_a_fold_that_was_repeated_after_the_removal_of_its_only_hub(
+    core, later_fold_count
+):
     await fold_without_hub(core, delta := build_delta(0))
     await core.wait_for_head(2)
     await write_backup(core.client, backup := VirtualDisk())
     await refold_without_other_hub(core, delta)
+    for sequence in range(later_fold_count):  # The core then no longer has the receipt of the second fold.
+        await core.fold_deltas(build_delta(1 + sequence, sample_row_count=0))
+    omitted = {}
 
-    await restore_backup(core.client, backup)
+    assert await restore_backup(core.client, backup, on_omitted=omitted.update) == [1]
 
-    if len(numbers := list_folding_generations(core, delta)) > 1:
-        raise DuplicateFoldError(f"{delta.id} is in the folds {numbers}; expected one")
+    assert "folded all its deltas into other generations" in omitted[2]
+    check_single_fold(core, delta)
 
 
 @pytest.mark.parametrize("command", ["pin", "rollback"])

@@ -11,6 +11,7 @@ from cellcascade.core.recovery.continuation import continue_release
 from cellcascade.core.recovery.coordinator import RecoveryCoordinator
 from cellcascade.core.recovery.merge import complete_release, merge_states
 from cellcascade.core.store.leadership import Leadership
+from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.maintenance import list_state_blobs
 from cellcascade.core.store.replica import Replica, decode_manifest_list
 from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_essential_blobs
@@ -135,6 +136,11 @@ class BackupService:
         release, own = state.release, commands.protect_recent_commands(base.state.release, [state.release])
         is_released = release.released in numbers and _has_newer_models(release, own, base.state)
         base = base.add_manifests(chain.signed_manifests.values())
+        required = {*base.state.retained, *own.pinned, *release.pinned, *base.state.lost_generations}
+        required.add(release.released if is_released else 0)
+        refolded = await self._list_refolded(base, [number for number in numbers if number not in required])
+        omitted |= dict.fromkeys(refolded, "the core has since folded all its deltas into other generations")
+        numbers = [number for number in numbers if number not in refolded]
         if not is_released:
             failed = {key: ancestor for key, ancestor in state.failed_ancestors.items() if key in numbers}
             history = tuple(item for item in state.history if item.generation in {*numbers, *failed.values()})
@@ -151,6 +157,27 @@ class BackupService:
         else:
             await replica.commit_snapshot(base.replace_state(base.state.update_release()))
         return RestoreProgress([number for number in numbers if number not in omitted], omitted=omitted)
+
+    async def _list_refolded(self, base: Snapshot, numbers: list[int]) -> list[int]:
+        """Return those of `numbers` whose deltas are all in branches that do not extend them.
+
+        Hubs submit the deltas of a final fold again once its only holders have been excluded and removed.
+        """
+        graph, folded = base.build_graph(), Ledger()
+        tips = [*base.state.release.branch_tips, *base.state.release.pending_folds]
+        for tip in (graph.manifests[number] for number in tips):
+            if not tip.has_superset_ledger:
+                folded = folded.merge_ledger(await self._replica.read_ledger(base, tip))
+        refolded = []
+        for manifest in map(graph.manifests.__getitem__, numbers):
+            source = graph.manifests.get(manifest.weights_source)
+            parent = graph.manifests.get(source.weights_parent) if source else None
+            if not (parent and (ref := manifest.exact_ledger)) or ref == parent.ledger:
+                continue  # It adds no delta.
+            is_contained = any(graph.may_contain(tip, manifest) for tip in tips)
+            if not is_contained and folded.lists_all_deltas(await self._replica.load_ledger(ref, manifest.number)):
+                refolded.append(manifest.number)
+        return refolded
 
 
 def _has_newer_models(backup: Release, own: Release, state: CoreState) -> bool:

@@ -44,10 +44,10 @@ from cellcascade.node.context import NodeContext
 from cellcascade.storage.watermarked_file import Freshness
 
 HUBS_CONDITION = "awaiting_hubs"
+REPLACED_CONDITION = "core_replaced"
 GRACE_POLL_COUNT = 3
 """With a quorum, the survey waits this many poll intervals for the other machines, which may hold a newer release."""
 NEW_FLEET_GRACE_S = 10.0
-MAX_RECOVERY_INTERVAL_S = 3600.0
 
 
 class Phase(Enum):
@@ -100,8 +100,8 @@ class RecoveryCoordinator:
         """A number of a backup, above which the core must continue."""
         self._has_newer_hub = False
         self._quorum_since_s = self._first_command_s = math.inf
-        self._last_recovery_s, self._recovery_interval_s = -math.inf, 0.0
-        """Two running cores would fence each other in turn, and each recovery uses a block of numbers."""
+        self._replaced_epoch = 0
+        """The last epoch of this core from which another core has recovered."""
         leadership.suspension = "the site has just started"
         router.add_handler(EXCLUDE_HUBS, self._exclude_hubs)
         router.add_handler(SKIP_LOST_NUMBERS, self._skip_lost_numbers)
@@ -113,7 +113,10 @@ class RecoveryCoordinator:
 
     def is_outdated(self) -> bool:
         """Return whether the core has lost commits, or cannot prove that it has not."""
-        return self._has_newer_hub or not self._replica.snapshot.is_current
+        return self._has_newer_hub or self._is_replaced() or not self._replica.snapshot.is_current
+
+    def _is_replaced(self) -> bool:
+        return self._replica.snapshot.state.min_generation == self._replaced_epoch
 
     def require_epoch_above(self, release: Release) -> None:
         """Raise RetryLaterError until the core's numbers and sequences are above those of `release`."""
@@ -130,7 +133,17 @@ class RecoveryCoordinator:
             base = await self._replica.read_snapshot()  # It follows the answers, so a newer one proves a lost commit.
             survey = self._build_survey(base, answers)
         self._set_newer_hub(base, survey)
-        if not (self.is_outdated() or (is_leader and self._is_recovery_due(base, survey))):
+        if base.is_current and survey.has_successor():
+            self._replaced_epoch = base.state.min_generation
+        explanation = (
+            "another core has recovered from the hubs, so this one commits nothing; stop one of them, and to continue "
+            "with this one, run `cellcascade exclude HUB` with any hub"
+        )
+        is_stopped = self._is_replaced() and not self._excluded_ids
+        self._context.set_condition(REPLACED_CONDITION, explanation if is_stopped else None)
+        if is_stopped:  # A recovery would fence the other core, and the two would take turns forever.
+            self._leadership.suspension = explanation
+        elif not (self.is_outdated() or (is_leader and self._is_recovery_due(base, survey))):
             self._excluded_ids, self._quorum_since_s, self._last_error = set(), math.inf, ""
             self._suspend_commits(None)
         elif not is_leader:
@@ -207,8 +220,6 @@ class RecoveryCoordinator:
         start_s = self._quorum_since_s + GRACE_POLL_COUNT * context.fleet.distribution.poll_interval_s
         if survey.answers.keys() >= context.fleet.machines_by_id.keys():
             start_s = -math.inf
-        if base.is_current and not self._excluded_ids:
-            start_s = max(start_s, self._last_recovery_s + self._recovery_interval_s)
         return Phase.SURVEY.value + self._last_error if now_s < start_s else None
 
     async def _find_absent_node(self, base: Snapshot) -> str | None:
@@ -226,7 +237,7 @@ class RecoveryCoordinator:
     async def _recover_state(self, base: Snapshot, survey: Survey) -> None:
         context = self._context
         if self._attempt.base_version != base.record.version or self._attempt.promise < survey.records.promise:
-            self._attempt = _Attempt(base.record.version, self._select_promise(base.state.promise, survey))
+            self._attempt = _Attempt(base.record.version, self._select_promise(base, survey))
         attempt = self._attempt
 
         self._enter_phase(Phase.FENCE)
@@ -252,7 +263,7 @@ class RecoveryCoordinator:
         fetcher = GenerationFetcher(context, self._transport, self._replica, self._keyring, survey.answers)
         recovery = HubRecovery(context, self._replica, self._keyring, fetcher, survey, claim_epoch)
         await recovery.recover_state(base, attempt.promise, attempt.epoch)
-        self._finish_recovery(base.is_current and not self._excluded_ids)
+        self._excluded_ids, self._has_newer_hub, self._first_command_s = set(), False, math.inf
 
     def _may_miss_epochs(self, survey: Survey, own_epoch: int) -> bool:
         """Return whether an earlier core may have claimed a block of which `survey` has no record.
@@ -263,20 +274,14 @@ class RecoveryCoordinator:
         has_lost_records = bool(survey.highest.head) and not has_records
         return survey.is_forced() or has_lost_records or self._required_number > survey.find_highest_number(own_epoch)
 
-    def _select_promise(self, own: Promise, survey: Survey) -> Promise:
+    def _select_promise(self, base: Snapshot, survey: Survey) -> Promise:
         """A running core keeps a promise that nothing has fenced, so that a failed attempt stops none of its writes."""
+        own, epoch = base.state.promise, survey.highest.min_generation
         if own.ballot and own >= survey.records.promise and not self.is_outdated():
             return own
-        return Promise(1 + max(own, survey.records.promise).ballot, self._context.random.getrandbits(63))
-
-    def _finish_recovery(self, was_running: bool) -> None:
-        now_s = asyncio.get_running_loop().time()
-        is_repeated = was_running and now_s < self._last_recovery_s + 2 * MAX_RECOVERY_INTERVAL_S
-        self._recovery_interval_s = (
-            min(2 * self._recovery_interval_s + 1, MAX_RECOVERY_INTERVAL_S) if is_repeated else 0
-        )
-        self._last_recovery_s, self._first_command_s = now_s, math.inf
-        self._excluded_ids, self._has_newer_hub = set(), False
+        is_foreign = survey.highest.sequence and not (base.is_current and epoch == base.state.min_generation)
+        ballot = 1 + max(own, survey.records.promise).ballot
+        return Promise(ballot, self._context.random.getrandbits(63), epoch if is_foreign else 0)
 
     def _enter_phase(self, phase: Phase) -> None:
         self._suspend_commits(phase.value + self._last_error)

@@ -52,6 +52,13 @@ class Survey:
         has_newer_release |= self._tower_number >= self._state.next_generation
         return has_newer_release or any(has_newer_command(release, own) for release in self.releases.values())
 
+    def has_successor(self) -> bool:
+        """Return whether another core has read this one's epoch, and has fenced it."""
+        own, promises = self._state.promise, (answer.records.promise for answer in self.answers.values())
+        return any(
+            0 < own.ballot < item.ballot and item.replaced_epoch == self._state.min_generation for item in promises
+        )
+
     def is_sufficient(self, coverage: Coverage) -> bool:
         """Return whether `coverage` is a recovery quorum, at least of the hubs that are not excluded."""
         remaining = tuple(tuple(key for key in ids if key not in self.excluded_ids) for ids in self.hub_sets)

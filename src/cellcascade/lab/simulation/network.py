@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Mapping
 from contextvars import Context
 from random import Random
 from typing import Any
@@ -65,6 +65,8 @@ class VirtualNode(Transport):
         self, network: VirtualNetwork, node_id: str, run_daemon: Callable[["VirtualNode"], Coroutine[Any, Any, None]]
     ) -> None:
         self.network = network
+        self.peers: Mapping[str, VirtualNode] = network.nodes
+        """The nodes to which this one resolves IDs. Two cores can have the same ID."""
         self.identity = Peer(node_id, network.fleet.get_role(node_id) or Role.OPERATOR)
         self.disk = VirtualDisk()
         self.watermark = VirtualDisk()
@@ -131,7 +133,7 @@ class VirtualNode(Transport):
         async def serve_request(router: Router) -> None:
             self.open_handler_count += 1
             try:
-                is_listed = network.nodes[peer_id].context.fleet.get_role(node_id) is not None
+                is_listed = self.peers[peer_id].context.fleet.get_role(node_id) is not None
                 if self.identity.role in (Role.CORE, Role.HUB) and not is_listed:
                     raise RetryLaterError(UNLISTED_NODE_ERROR.format(node_id))
                 outcome: bytes | CallError = await router.dispatch_request(self.identity, name, body)
@@ -143,7 +145,7 @@ class VirtualNode(Transport):
             network.send_message(peer_id, node_id, lambda: deliver_response(outcome))
 
         def deliver_request() -> None:
-            peer = network.nodes[peer_id]
+            peer = self.peers[peer_id]
             if peer.process.is_alive:
                 peer.process.spawn_task(serve_request(peer.router))
 

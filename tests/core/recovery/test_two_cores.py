@@ -1,0 +1,86 @@
+"""A second core starts from a copy of the first one's disk, or from an empty disk, while the first still runs."""
+
+import asyncio
+
+import pytest
+
+from cellcascade.admin.core_client import CoreClient
+from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
+from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.lab.simulation.network import VirtualNode
+from cellcascade.link.rpc import CallError
+from tests.core.recovery.support import OTHER_MACHINE_IDS, TWO_HUBS, copy_disks, disconnect_machines, restore_disks
+from tests.core.support import MACHINE_IDS
+from tests.core.virtual_core import run_idle_node, run_on_core
+
+
+async def start_second_core(core, has_copy):
+    """Return the first core and a client of it. The hub `other` keeps polling that core."""
+    await asyncio.sleep(5)
+    first, files = core.nodes["east"], copy_disks(core)
+    admin = VirtualNode(core.network, "admin", run_idle_node)
+    for node in (admin, *map(core.nodes.get, OTHER_MACHINE_IDS)):
+        node.peers = dict(core.nodes)
+    core.network.add_node("east", core._run_core)
+    restore_disks(core, files if has_copy else None)
+    await asyncio.sleep(30)
+    return first, CoreClient(core.network.fleet, admin)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("has_copy", [False, True])
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
+async def test_older_core_stops_with_a_condition(core, has_copy, is_restarted):
+    first, first_client = await start_second_core(core, has_copy)
+    if is_restarted:
+        first.restart()
+
+    with pytest.raises(CallError):
+        await first_client.set_paused(True)
+    await asyncio.sleep(30)
+    epoch = (await core.get_release()).min_generation
+    await core.client.set_pinned(1, True)
+    with pytest.raises(CallError, match="another core has recovered"):
+        await first_client.set_paused(False)
+    await asyncio.sleep(300)
+
+    release = await core.get_release()
+    assert (release.min_generation, release.pinned) == (epoch, (1,))
+    assert "another core has recovered" in first.context.conditions["core_replaced"]
+    assert "another core has recovered" in (await first_client.get_status()).suspension
+    assert "core_replaced" not in core.nodes["east"].context.conditions
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
+async def test_exclude_continues_the_older_core_with_the_commands_of_the_newer_one(core):
+    first, first_client = await start_second_core(core, has_copy=True)
+    await core.client.set_pinned(1, True)
+    second = core.nodes["east"]
+    with pytest.raises(CallError):
+        await first_client.set_paused(False)
+
+    await first_client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+    await first_client.set_paused(True)
+    await asyncio.sleep(30)
+
+    assert (await first_client.get_status()).release.pinned == (1,)
+    assert "core_replaced" in second.context.conditions and "core_replaced" not in first.context.conditions
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_promise_of_an_earlier_core_on_an_excluded_hub_stops_no_core(core):
+    await asyncio.sleep(5)
+    disks = copy_disks(core)
+    for _ in range(3):
+        restore_disks(core, copy_disks(core))
+        await core.client.set_paused(True)
+    disconnect_machines(core, MACHINE_IDS)
+    restore_disks(core, disks)
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
+    await core.get_leader_id()
+
+    disconnect_machines(core, [])
+    await asyncio.sleep(30)
+
+    await core.client.set_pinned(1, True)
+    assert (await core.get_release()).paused

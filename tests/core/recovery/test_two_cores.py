@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from cellcascade.admin.core_client import CoreClient
+from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.network import VirtualNode
@@ -35,17 +36,13 @@ async def test_older_core_stops_with_a_condition(core, has_copy, is_restarted):
     if is_restarted:
         first.restart()
 
-    with pytest.raises(CallError):
-        await first_client.set_paused(True)
-    await asyncio.sleep(30)
-    epoch = (await core.get_release()).min_generation
     await core.client.set_pinned(1, True)
     with pytest.raises(CallError, match="another core has recovered"):
-        await first_client.set_paused(False)
+        await first_client.set_paused(True)
     await asyncio.sleep(300)
 
     release = await core.get_release()
-    assert (release.min_generation, release.pinned) == (epoch, (1,))
+    assert (release.min_generation, release.pinned, release.paused) == (BLOCK_SIZE + 1, (1,), False)
     assert "another core has recovered" in first.context.conditions["core_replaced"]
     assert "another core has recovered" in (await first_client.get_status()).suspension
     assert "core_replaced" not in core.nodes["east"].context.conditions
@@ -56,8 +53,6 @@ async def test_exclude_continues_the_older_core_with_the_commands_of_the_newer_o
     first, first_client = await start_second_core(core, has_copy=True)
     await core.client.set_pinned(1, True)
     second = core.nodes["east"]
-    with pytest.raises(CallError):
-        await first_client.set_paused(False)
 
     await first_client.call_leader(EXCLUDE_HUBS, Exclusion(["hub"]))
     await first_client.set_paused(True)

@@ -8,7 +8,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from cellcascade.config.fleet import Role
-from cellcascade.generation.manifest import Release, Signed
+from cellcascade.generation.manifest import Signed
 from cellcascade.generation.quorum import (
     REQUEST_REFILL,
     STORE_RECORDS,
@@ -67,10 +67,6 @@ class HubRegister:
             if not is_current or self._get_holdings().tower_number:
                 await asyncio.gather(*map(self._request_refill, self._context.fleet.site_ids))
             await sleep_interval(lambda: self._context.fleet.distribution.poll_interval_s)
-
-    def list_unmerged_releases(self) -> list[Release]:
-        """Return the older releases with a command that the core has yet to apply."""
-        return [decode_release(signed) for signed in self.records.releases[1:]]
 
     async def _request_refill(self, site_id: str) -> None:
         with contextlib.suppress(CallError):

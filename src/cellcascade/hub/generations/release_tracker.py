@@ -22,6 +22,7 @@ from cellcascade.generation.messages import (
     MachinePoll,
     MachineStatus,
 )
+from cellcascade.generation.quorum import decode_release
 from cellcascade.generation.signing import decode_signed, verify_record
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.hub.generations.register import Holdings
@@ -229,6 +230,9 @@ class ReleaseTracker:
         unix_time_s, version = self._context.get_unix_time_s(), self._context.revocations_version
         is_saved = signed == self._saved_release and not self._store.unsaved_numbers
         freshness = self._get_release_freshness()
+        for registered in self._state.list_registered_releases()[:1]:  # A replaced core learns of its successor.
+            if known_release and decode_release(registered).min_generation > known_release.min_generation:
+                signed = registered
         poll = CorePoll(signed, stored, newest, unix_time_s, is_saved, version, tuple(self._state.stored), freshness)
         timeout_s = 8 * self._context.fleet.distribution.poll_timeout_s
         response = await self._transport.call_method(site_id, POLL_CORE, poll, timeout_s)

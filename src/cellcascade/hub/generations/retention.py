@@ -10,6 +10,7 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.model_fetch import ModelFetcher
 from cellcascade.generation.model_store import has_model, list_model_blobs
+from cellcascade.generation.quorum import decode_release
 from cellcascade.generation.transfer import download_blob
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.hub.generations.chunk_relay import ChunkRelay
@@ -178,7 +179,8 @@ class GenerationRetention:
         in_trial = release.recovery.list_generations() if release.recovery else []
         unread = (*release.read_back.tips, *release.pinned) if release.read_back else ()
         unread += release.recovery.lost_generations if release.recovery else ()
-        unmerged = [key for older in self._state.list_unmerged_releases() for key in list_release_generations(older)]
+        older_releases = map(decode_release, self._state.list_registered_releases()[1:])
+        unmerged = [key for older in older_releases for key in list_release_generations(older)]
         awaited = [number for number in (*unread, *unmerged) if number in self._state.stored]  # The core reads them.
         return list_release_generations(release) + release.list_required_generations() + in_trial + awaited
 

@@ -19,8 +19,8 @@ class HubGenerationState:
         self.start_time = math.inf
         self.release: Release | None = None
         self.signed_release: Signed | None = None
-        self.list_unmerged_releases: Callable[[], list[Release]] = list
-        """See `HubRegister`."""
+        self.list_registered_releases: Callable[[], tuple[Signed, ...]] = tuple
+        """Those of the `HubRegister`: the newest, and older ones with a command that the core has yet to apply."""
         self.core_contact_time = -math.inf
         """At this time or later, the core had no release newer than `release`."""
         self.has_core_link = False

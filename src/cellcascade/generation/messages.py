@@ -99,6 +99,11 @@ class HubPoll(msgspec.Struct, frozen=True, array_like=True):
     standby_id: StandbyId = ""
     takes_release: bool = True
     """False if the hub is not the tower's parent."""
+    newest_number: int = 0
+    newest_checksum: int = 0
+    """The number of the tower's newest manifest, and the CRC-32 of its body."""
+    newest_manifest: Signed | None = None
+    """That manifest, after a status with `needs_manifest`."""
 
 
 class HubStatus(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
@@ -122,6 +127,7 @@ class HubStatus(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     has_live_peer: bool = True
     urgent_generation: int = 0
     """The tower's target if it must roll back or runs no generation, and otherwise 0."""
+    needs_manifest: bool = False
 
 
 class MachinePoll(msgspec.Struct, frozen=True):

@@ -58,7 +58,7 @@ class Answer(msgspec.Struct, frozen=True):
     """The complete generations on the machine's disk."""
     revocations_version: int = 0
     tower_number: int = 0
-    """While the machine has no release: the highest generation number that its towers have seen."""
+    """A number that the core must exceed, because a tower has a generation that the machine's release lacks."""
     served_generation: int = 0
     """The released generation of the release that the machine serves. A newer one in `records` may lack manifests."""
 

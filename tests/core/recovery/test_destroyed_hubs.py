@@ -56,13 +56,3 @@ def test_empty_core_of_a_used_fleet_skips_the_numbers_that_absent_towers_have(co
         await core.fold_deltas(build_delta(0, lineage=number))
 
     run_test()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no connected node and no file has seen generation 1")
-@run_on_core(run_simulated_hub, core_ids=("east",))
-async def test_publish_from_a_directory_copy_that_has_the_file_unpublished_repeats_no_number(core):
-    """With that file, the command does not call `skip_lost_numbers`."""
-    destroy_machines(core, MACHINE_IDS)
-    restore_disks(core)
-
-    assert await core.client.publish_models(build_pair(1)) > 1

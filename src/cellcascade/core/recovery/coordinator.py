@@ -268,10 +268,11 @@ class RecoveryCoordinator:
     def _may_miss_epochs(self, survey: Survey, own_epoch: int) -> bool:
         """Return whether an earlier core may have claimed a block of which `survey` has no record.
 
-        That is so after an exclusion, and if hubs have lost records: they are empty, or a backup has higher numbers.
+        That is so after an exclusion, and if hubs have lost records: they are empty, or a tower or a backup knows more.
         """
         has_records = all(has_recovery_quorum(hub_ids, survey.coverage.readable_ids) for hub_ids in survey.hub_sets)
         has_lost_records = bool(survey.highest.head) and not has_records
+        has_lost_records |= survey.tower_number >= epochs.select_epoch(survey.highest.head)
         return survey.is_forced() or has_lost_records or self._required_number > survey.find_highest_number(own_epoch)
 
     def _select_promise(self, base: Snapshot, survey: Survey) -> Promise:

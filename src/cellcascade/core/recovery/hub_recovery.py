@@ -107,6 +107,8 @@ class HubRecovery:
         """
         if stale.head and (self._survey.is_forced() or not (stale.is_current or self._survey.is_complete())):
             return False
+        if stale.head and self._survey.tower_number:
+            return False
         # A restored node can hold a commit that the others never used, and whose number they have issued again.
         for signed, release in self._survey.releases.items():
             if release != stale.state.release and (own := stale.signed_manifests.get(release.head)):

@@ -20,9 +20,6 @@ from cellcascade.generation.quorum import (
 from cellcascade.generation.signing import verify_record
 from cellcascade.link.identity.keyring import Keyring
 
-MAX_TOWER_NUMBER = 1 << 31
-"""A tower's number is not signed, so it must not use up the remaining ones."""
-
 
 class Survey:
     def __init__(
@@ -40,8 +37,9 @@ class Survey:
         self.highest = max((state.release, *self.releases.values()), key=lambda release: release.sequence)
         self.hub_sets = get_hub_sets(self.highest, fleet)
         self.excluded_ids = set(excluded_ids)
-        tower_numbers = (answer.tower_number for answer in self.answers.values() if not self.highest.head)
-        self._tower_number = min(max(tower_numbers, default=0), MAX_TOWER_NUMBER)
+        number = max((answer.tower_number for answer in self.answers.values()), default=0)
+        self.tower_number = number if number > (self.highest.head or state.next_generation - 1) else 0
+        """If not 0, a tower has a generation of which neither the core nor a hub knows."""
         self._state = state
         self._fleet = fleet
 
@@ -49,7 +47,7 @@ class Survey:
         """Return whether a machine has a promise, a release or a command that the core lacks."""
         own = self._state.release
         has_newer_release = self.highest.sequence > own.sequence or self.records.promise > self._state.promise
-        has_newer_release |= self._tower_number >= self._state.next_generation
+        has_newer_release |= self.tower_number > 0
         return has_newer_release or any(has_newer_command(release, own) for release in self.releases.values())
 
     def has_successor(self) -> bool:
@@ -96,7 +94,7 @@ class Survey:
         claimed = [self.records.epoch] if self.records.epoch != own_epoch else []
         issued = self._state.next_generation if self._state.next_generation > 1 else 0
         releases = [self._state.release, *self.releases.values()]
-        return max(issued, self._tower_number, *claimed, epochs.find_highest_number(releases))
+        return max(issued, self.tower_number, *claimed, epochs.find_highest_number(releases))
 
     def select_hub_sets(self) -> HubSets:
         """Return the sets of the new epoch. Excluded hubs leave, and join again when they are connected."""

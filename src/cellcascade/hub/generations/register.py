@@ -63,8 +63,8 @@ class HubRegister:
 
     async def run(self) -> None:
         """Refill the register from the peers, or ask the core to. It then stays CURRENT until the machine reboots."""
-        while not (is_current := await self._refill_from_peers()) or not self._get_holdings().release:
-            if not is_current or self._get_holdings().tower_number:
+        while True:
+            if not await self._refill_from_peers() or self._get_holdings().tower_number:
                 await asyncio.gather(*map(self._request_refill, self._context.fleet.site_ids))
             await sleep_interval(lambda: self._context.fleet.distribution.poll_interval_s)
 

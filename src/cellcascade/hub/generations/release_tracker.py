@@ -27,6 +27,7 @@ from cellcascade.generation.signing import decode_signed, verify_record
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.hub.generations.register import Holdings
 from cellcascade.hub.generations.state import PEER_COUNT, HubGenerationState
+from cellcascade.hub.generations.tower_witness import TowerWitness
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
@@ -62,6 +63,7 @@ class ReleaseTracker:
         self._state = state
         self._on_release = on_release
         self.state_changed = Notifier()
+        self.witness = TowerWitness(store, keyring)
         self._core_poll_requested = context.create_fleet_event()
         self._change_count = 0
         self._poll_requests = [context.create_fleet_event() for _ in range(PEER_COUNT)]
@@ -154,8 +156,7 @@ class ReleaseTracker:
         release, signed = self._get_newest_release()
         if release and signed == self._saved_release and not self._store.unsaved_numbers:
             self._saved_sequence = release.sequence
-        tower_number = 0 if release else self._state.find_highest_tower_number()
-        return Holdings(signed, self._saved_sequence, tuple(self._state.stored), tower_number)
+        return Holdings(signed, self._saved_sequence, tuple(self._state.stored), self.witness.get_number(release))
 
     def notify_peers(self) -> None:
         """Make the peers read this machine's status now instead of at their next interval."""

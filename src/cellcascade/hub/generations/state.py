@@ -5,7 +5,6 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 
 from cellcascade.generation.chain import ManifestChain, list_release_generations
-from cellcascade.generation.commands import MAX_RELEASES_PER_GENERATION
 from cellcascade.generation.manifest import Release, Signed
 from cellcascade.generation.messages import HubPoll, HubStatus, MachineStatus
 
@@ -130,12 +129,6 @@ class HubGenerationState:
             stored=self.stored,
             unreadable=self.unreadable,
         )
-
-    def find_highest_tower_number(self) -> int:
-        """After the loss of the core and of every hub, only towers know which numbers are in use."""
-        polls = [poll for _, poll in self._tower_polls.values()]
-        sequence = max((poll.release_sequence or 0 for poll in polls), default=0)
-        return max([sequence // MAX_RELEASES_PER_GENERATION, *(poll.active for poll in polls)])
 
     def expire_tower_polls(self, oldest_time: float) -> None:
         self._tower_polls = {

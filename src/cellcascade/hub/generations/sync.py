@@ -106,6 +106,7 @@ class HubGenerationSync:
         loop, state = asyncio.get_running_loop(), self._state
         end_time, record, core_bound = loop.time() + poll.hold_ms / 1000, None, None
         activation = Activation(poll.active, poll.rehome_count, poll.standby_id)
+        needs_manifest = self._tracker.witness.handle_poll(state.release, poll)
         if poll.active:
             self._register.update_record(peer.node_id, activation, is_from_tower=True)
         elif is_guest:
@@ -133,6 +134,7 @@ class HubGenerationSync:
             activation=record,
             core_bound=core_bound,
             settings_version=self._context.offered_settings_version,
+            needs_manifest=needs_manifest,
         )
 
     def _handle_release(self) -> None:

@@ -51,6 +51,8 @@ class HubPoller:
         self._wake_events: list[asyncio.Event] = []
         self._informed_ids: set[tuple[str, int]] = set()
         """Each machine, with the record key, that has answered a poll of this process with an active generation."""
+        self._asking_ids: set[str] = set()
+        """The machines whose last status had `needs_manifest`."""
 
     async def run(self) -> None:
         self._start_time = asyncio.get_running_loop().time()
@@ -140,10 +142,12 @@ class HubPoller:
         context, state = self._context, self._state
         uptime_s = asyncio.get_running_loop().time() - self._start_time
         takes_release = hub is self._hubs.get_parent() or state.phase is not Phase.SERVING
-        poll = state.build_poll(self._recorder.build_activation(state.get_active()), hold_s, takes_release)
+        activation = self._recorder.build_activation(state.get_active())
+        poll = state.build_poll(activation, hold_s, takes_release, sends_manifest=machine_id in self._asking_ids)
         timeout_s = hold_s + context.fleet.distribution.poll_timeout_s
         try:
             status = await self._transport.call_method(machine_id, WATCH_HUB if hold_s else POLL_HUB, poll, timeout_s)
+            (self._asking_ids.add if status.needs_manifest else self._asking_ids.discard)(machine_id)
             if hub is self._hubs.get_parent():
                 context.offered_settings_version = status.settings_version
             if status.release and takes_release:

@@ -1,5 +1,6 @@
 """Decides which generation a tower downloads and activates. This module does no I/O."""
 
+import zlib
 from collections import deque
 from collections.abc import Collection
 from enum import Enum, auto
@@ -57,7 +58,8 @@ class TowerGenerationState:
             return Phase.SERVING
         return Phase.UNBOUNDED if self._lowest_permitted is None else Phase.BOUNDED
 
-    def build_poll(self, active: Activation, hold_s: float, takes_release: bool) -> HubPoll:
+    def build_poll(self, active: Activation, hold_s: float, takes_release: bool, sends_manifest: bool) -> HubPoll:
+        newest = self._chain.signed_manifests.get(newest_number := max(self._chain.manifests, default=0))
         pending = list(filter(self.is_target, self._attempts))
         generations = {numbers[-1] for numbers in (self._activations, pending) if numbers}
         target = min(filter(self.is_target, (self._get_released(), *self._targets[-1:])), default=0)
@@ -71,6 +73,9 @@ class TowerGenerationState:
             hold_ms=int(hold_s * 1000),
             standby_id=active.standby_id,
             takes_release=takes_release,
+            newest_number=newest_number,
+            newest_checksum=zlib.crc32(newest.body) if newest else 0,
+            newest_manifest=newest if sends_manifest else None,
         )
 
     def _get_released(self) -> int:

@@ -1,17 +1,23 @@
 """Each function removes one safety mechanism from the production code."""
 
+import asyncio
+import dataclasses
 from unittest import mock
 
 from msgspec.structs import replace
 
+from cellcascade.admin.core_client import CoreClient
 from cellcascade.core import registry_service
+from cellcascade.core.quorum.client import QuorumClient
 from cellcascade.core.quorum.writer import QuorumWriter
-from cellcascade.core.recovery import adoption, survey
+from cellcascade.core.recovery import adoption, merge, survey
+from cellcascade.core.recovery.coordinator import RecoveryCoordinator
 from cellcascade.core.recovery.survey import Survey
 from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.delta.id_set import DeltaIdSet
 from cellcascade.generation import epochs, quorum
+from cellcascade.generation.operator_messages import COMMIT_REVOCATIONS, RevocationRequest
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import COPY_DIRECTORY, DeltaStore
 from cellcascade.hub.escalation.request_server import RequestServer
@@ -20,6 +26,7 @@ from cellcascade.lab.simulation import failover_faults, faults, fleet_changes, p
 from cellcascade.lab.simulation.operator import SimulatedOperator
 from cellcascade.storage.watermarked_file import Freshness
 from cellcascade.tower.deltas.outbox import Outbox
+from tests.lab.simulation.quorum_faults import lose_register_during_write, replace_running_core
 
 
 def favor_fault(monkeypatch, *kinds):
@@ -55,6 +62,15 @@ def select_advanced_hubs(monkeypatch, indices):
         return hubs[indices], [hub for hub in hubs if hub not in hubs[indices]]
 
     monkeypatch.setattr(site_faults, "_split_hubs", split_hubs)
+
+
+def select_scripted_fault(monkeypatch, kind, hub_count):
+    def draw_single_site_plan(seed):
+        drawn = plan.draw_plan(seed)
+        return dataclasses.replace(drawn, fleet=replace(drawn.fleet, cores=drawn.fleet.cores[:1]))
+
+    monkeypatch.setattr(run, "draw_plan", draw_single_site_plan)
+    select_faults(monkeypatch, kind, hub_count=hub_count)
 
 
 def remove_deduplication(monkeypatch):
@@ -139,6 +155,48 @@ def has_any_hub(hub_ids, present_ids):
     return any(hub_id in present_ids for hub_id in hub_ids)
 
 
+def remove_fence(monkeypatch):
+    """Every recovery makes the same promise, so the hubs still store the writes of an earlier core."""
+    monkeypatch.setattr(RecoveryCoordinator, "_select_promise", lambda *_: quorum.Promise(1))
+    select_scripted_fault(monkeypatch, replace_running_core, hub_count=3)
+
+
+def remove_second_round(monkeypatch):
+    """A machine counts for a write even if it has restarted since its answer."""
+    run_round, first_answers = QuorumClient._run_round, {}
+
+    async def repeat_first_answers(self, machine_ids, request, is_counted, is_quorum):
+        if is_counted.__name__ == "is_stored":
+            first_answers[asyncio.current_task()] = await run_round(self, machine_ids, request, is_counted, is_quorum)
+            return first_answers[asyncio.current_task()]
+        for machine_id in machine_ids:  # These calls also refill.
+            self._start_call(machine_id, request)
+        return first_answers.pop(asyncio.current_task())
+
+    monkeypatch.setattr(QuorumClient, "_run_round", repeat_first_answers)
+    select_scripted_fault(monkeypatch, lose_register_during_write, hub_count=1)
+
+
+def remove_revocation_confirmation(monkeypatch):
+    """A push that revokes a key exits as soon as the core has committed it."""
+    monkeypatch.setattr(CoreClient, "confirm_revocations", commit_revocations)
+    monkeypatch.setattr(SimulatedOperator, "run_random_command", SimulatedOperator._revoke_key)
+    select_advanced_hubs(monkeypatch, slice(1))
+    select_faults(monkeypatch, site_faults.restore_core_images, hub_count=3)
+
+
+async def commit_revocations(client, version):
+    await client.call_leader(COMMIT_REVOCATIONS, RevocationRequest(f"revoke-{version}", version))
+
+
+def remove_revocation_merge(monkeypatch):
+    """A recovery keeps the revocations version of the core's own disks."""
+    monkeypatch.setattr(merge, "COMMAND_FIELDS", tuple(set(merge.COMMAND_FIELDS) - {"revocations_version"}))
+    monkeypatch.setattr(Survey, "has_missed_records", lambda self: self.records.promise > self._state.promise)
+    monkeypatch.setattr(SimulatedOperator, "run_random_command", SimulatedOperator._revoke_key)
+    select_faults(monkeypatch, site_faults.restore_core_images, hub_count=1)
+
+
 def remove_refill(monkeypatch):
     """A machine with an empty disk counts in a recovery."""
     monkeypatch.setattr(quorum, "is_readable", lambda machines: len(machines) >= 2)
@@ -219,6 +277,10 @@ VIOLATED_PROMISES = {
     remove_number_blocks: "content_hash",
     remove_write_quorum: "command_durability",
     remove_recovery_quorum: "command_durability",
+    remove_fence: "command_durability",
+    remove_second_round: "command_durability",
+    remove_revocation_confirmation: "command_durability",
+    remove_revocation_merge: "command_durability",
     remove_refill: "command_durability",
     remove_unmerged_releases: "command_durability",
     remove_stored_hub_set: "command_durability",

@@ -2,6 +2,7 @@ import math
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from cellcascade.generation.manifest import Release
 from cellcascade.lab.simulation.command_checker import EXCLUSION, MODELS, PAUSE, Command, CommandChecker, Observation
@@ -60,3 +61,13 @@ def test_command_from_before_an_exclusion_must_return_with_its_hub():
     assert not checker.list_lost_commands(Observation(40, RESUMED, 1), are_hubs_back=True)
     checker.commands[PAUSE].append(build_command(True, 50, 51))
     assert checker.list_lost_commands(Observation(60, RESUMED, 1))
+
+
+def test_command_of_a_forced_epoch_may_be_missing_only_until_the_excluded_hubs_store_it():
+    checker = build_checker(PAUSE, build_command(True, 20, 21))
+    checker.record_epoch(10, 2_000_001, lacks_excluded_hub=True)
+    assert not checker.list_lost_commands(Observation(40, RESUMED, 1))
+    assert checker.list_lost_commands(Observation(40, RESUMED, 1), are_hubs_back=True)
+    assert checker.list_lost_commands(Observation(40, replace(RESUMED, min_generation=2_000_001), 1))
+    checker.record_epoch(30, 2_000_001, lacks_excluded_hub=False)
+    assert checker.list_lost_commands(Observation(40, RESUMED, 1))

@@ -15,7 +15,8 @@ from cellcascade.lab.simulation.plan import draw_plan
 from cellcascade.lab.simulation.run import simulate_seed
 from cellcascade.lab.simulation.runbook import delete_unreadable_deltas, delete_unreadable_verdicts
 from cellcascade.storage.disk import describe_read_errors
-from tests.lab.simulation.mutations import CATCHING_SEEDS, VIOLATED_PROMISES
+from tests.lab.simulation.mutations import CATCHING_SEEDS, VIOLATED_PROMISES, select_scripted_fault
+from tests.lab.simulation.quorum_faults import lose_register_during_write, replace_running_core
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -37,6 +38,14 @@ def test_mutation_is_caught(apply_mutation, monkeypatch):
     apply_mutation(monkeypatch)
     promise, first_seed = VIOLATED_PROMISES[apply_mutation], CATCHING_SEEDS.get(apply_mutation, 0)
     assert any(simulate_seed(seed).violations.counts.get(promise) for seed in dict.fromkeys([first_seed, *range(99)]))
+
+
+@pytest.mark.parametrize(("kind", "hub_count"), [(replace_running_core, 3), (lose_register_during_write, 1)])
+def test_scripted_fault_violates_nothing_without_its_mutation(kind, hub_count, monkeypatch):
+    select_scripted_fault(monkeypatch, kind, hub_count)
+    result = simulate_seed(0)
+    assert result.has_passed, result.error or result.violations.examples
+    assert result.counts["core_recoveries"]
 
 
 def test_command_replays_a_seed_exactly_under_any_hash_seed():

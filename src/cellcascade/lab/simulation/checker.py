@@ -28,7 +28,9 @@ class SimulationChecker:
         """The deltas that a hub has acknowledged, even if their tower has not received that response."""
         self.folded_ids: set[str] = set()
         self.unordered_numbers: set[int] = set()
-        """The generations of a forced epoch below an earlier one that only excluded hubs know."""
+        """The generations of an epoch below an earlier one that an exclusion has hidden from its recovery."""
+        self._restored_ids: set[str] = set()
+        """The nodes that have lost files. Only such a tower may go back to one of `unordered_numbers`."""
         self.commands = CommandChecker()
         self.decisions: list[tuple[str, LabelledRows, Records]] = []
         self.served_generations: dict[str, int] = {}
@@ -53,6 +55,7 @@ class SimulationChecker:
         """By hub machine."""
         self._excluded_ids: set[str] = set()
         """The machines of the excluded hubs, until an epoch is above all of their generations."""
+        self._excluded_hub_ids: set[str] = set()
         self._heads_at_proposal: dict[tuple[int, int], int] = {}
         """By generation and base version. Of concurrent attempts, a loser may start after hubs have seen the winner."""
         self._retained_at_proposal: dict[int, tuple[int, ...]] = {}
@@ -60,12 +63,17 @@ class SimulationChecker:
     def handle_event(self, event: dict[str, Any]) -> None:
         self._history.record_event(event, self._loop.time())
         node_id, generation = event["node"], event.get("generation", 0)
+        if event["event"] == "disk_damaged":
+            self._restored_ids.add(node_id)
+        elif event["event"] in ("core_state_confirmed", "core_state_recovered", "hub_set_changed"):
+            self._record_epoch(node_id)
         match event["event"]:
             case "node_started":
                 self.served_generations.pop(node_id, None)
             case "head_learned":
                 self._highest_heads[node_id] = max(self._highest_heads[node_id], generation)
             case "operator_command" if event["command"] == "exclude":
+                self._excluded_hub_ids.update(event["hubs"])
                 hubs = filter(None, map(self._nodes[node_id].context.fleet.hubs_by_id.get, event["hubs"]))
                 self._excluded_ids.update(machine.id for hub in hubs for machine in hub.machines)
             case "core_state_confirmed" | "core_state_recovered":
@@ -113,11 +121,17 @@ class SimulationChecker:
             case "delta_refused":
                 self.refused_ids.add(event["delta_id"])
 
+    def _record_epoch(self, site_id: str) -> None:
+        if state := self.archive.read_state(self._history.fleet):
+            absent_ids = self._excluded_hub_ids.difference(state.release.hub_sets[0])
+            lacks_hub = not absent_ids.isdisjoint(self._nodes[site_id].context.fleet.hubs_by_id)
+            self.commands.record_epoch(self._loop.time(), state.min_generation, lacks_excluded_hub=lacks_hub)
+
     def record_decisions(self, tower_id: str, rows: LabelledRows, records: Records, latency_s: float | None) -> None:
         """`latency_s` is None if the tower was paused during the request."""
         self.decisions.append((tower_id, rows, records))
         generation, highest = int(records["generation"].min()), self._decision_generations[tower_id]
-        if generation < highest and generation not in self.unordered_numbers:
+        if generation < highest and not self._may_go_back(tower_id, generation):
             self._add_violation("monotonic_generation", f"{tower_id} used generation {generation} after {highest}")
         self._decision_generations[tower_id] = max(highest, generation)
         if latency_s is not None and latency_s * 1e9 > ESCALATED_DEADLINE_NS:
@@ -178,7 +192,7 @@ class SimulationChecker:
 
     def check_final_state(self) -> None:
         self.read_head()
-        self._history.build_index(self.list_lost_ids(), self.unordered_numbers)
+        self._history.build_index(self.list_lost_ids(), self._may_go_back)
         deltas, generations = DeltaChecker(self._history), GenerationChecker(self._history)
         deltas.check_durability()
         deltas.check_staleness()
@@ -200,10 +214,14 @@ class SimulationChecker:
         for decision in self.decisions:
             self._check_outputs(pairs, *decision)
 
+    def _may_go_back(self, tower_id: str, number: int) -> bool:
+        return number in self.unordered_numbers and tower_id in self._restored_ids
+
     def _find_lower_bound(self, number: int) -> int:
-        """Return the highest head that a hub has learned, except in the later blocks of numbers of excluded hubs."""
-        heads = self._highest_heads
-        if unseen_ids := {key for key in self._excluded_ids if heads[key] >= select_epoch(number)}:
+        """Return the highest head that a hub has learned, except in later blocks that an exclusion has hidden."""
+        heads, split_blocks = self._highest_heads, set(map(select_epoch, self.commands.split_epochs))
+        hidden_ids = self._excluded_ids | {key for key, head in heads.items() if select_epoch(head) in split_blocks}
+        if unseen_ids := {key for key in hidden_ids if heads[key] >= select_epoch(number)}:
             self.unordered_numbers.add(number)
         return max((head for key, head in heads.items() if key not in unseen_ids), default=0)
 

@@ -9,6 +9,7 @@ from cellcascade.lab.simulation.network import MAX_DELAY_S, VirtualNode
 
 MODELS = "models"
 PAUSE = "pause"
+REVOCATIONS = "revocations"
 EXCLUSION = "exclusion"
 
 
@@ -19,7 +20,10 @@ def format_pin_subject(generation: int) -> str:
 @dataclass
 class Command:
     value: int
-    """For MODELS, the generation that the command has created. For the pause and a pin, whether it sets that."""
+    """For MODELS, the generation that the command has created. For REVOCATIONS, the settings version.
+
+    For the pause and a pin, whether it sets that.
+    """
     client: VirtualNode
     """The operator's process, which runs only this command."""
     start_s: float
@@ -51,6 +55,17 @@ class CommandChecker:
         """The order of the generations. After an exclusion, it can differ from that of their numbers."""
         self._revocable_numbers: set[int] = set()
         self._waived_until_s = -math.inf
+        self.split_epochs: set[int] = set()
+        """The forced epochs that no write quorum with the excluded hubs has stored. Any recovery may miss them."""
+        self._epoch_starts: list[tuple[float, int]] = [(-math.inf, 1)]
+
+    def record_epoch(self, time_s: float, epoch: int, *, lacks_excluded_hub: bool) -> None:
+        """Record the epoch after each recovery, and after each change of its set of hubs."""
+        self._epoch_starts.append((time_s, epoch))
+        if lacks_excluded_hub:
+            self.split_epochs.add(epoch)
+        else:
+            self.split_epochs = {other for other in self.split_epochs if other > epoch}
 
     def record_proposal(self, number: int, *, is_revocable: bool) -> None:
         """A rollback during an enforced trial `is_revocable`, because that trial can continue."""
@@ -66,7 +81,7 @@ class CommandChecker:
         self._waived_until_s = self.commands[EXCLUSION][-1].client.last_served_s
 
     def list_lost_commands(self, observation: Observation, *, are_hubs_back: bool = False) -> list[str]:
-        """A command from before an exclusion may be missing until `are_hubs_back`."""
+        """A command from before an exclusion, or from a split epoch that the core missed, awaits `are_hubs_back`."""
         problems, release = [], observation.release
         for subject, commands in self.commands.items():
             confirmed = [item for item in commands if self._waived_until_s < item.start_s <= item.confirmed_s]
@@ -78,11 +93,17 @@ class CommandChecker:
             last = max(
                 confirmed, key=lambda item: self._commit_indices[item.value] if subject == MODELS else item.start_s
             )
-            if not are_hubs_back and any(item.may_follow(last.start_s) for item in self.commands.get(EXCLUSION, [])):
+            epoch = max(item for item in self._epoch_starts if item[0] <= last.confirmed_s)[1]
+            is_unread = epoch in self.split_epochs and release.min_generation < epoch
+            is_unread |= any(item.may_follow(last.start_s) for item in self.commands.get(EXCLUSION, []))
+            if is_unread and not are_hubs_back:
                 continue
             if subject == MODELS:
                 actual = observation.lineage
                 is_lost = self._commit_indices[actual] < self._commit_indices[last.value]
+            elif subject == REVOCATIONS:
+                actual = release.revocations_version
+                is_lost = actual < last.value
             else:
                 actual = release.paused if subject == PAUSE else subject in map(format_pin_subject, release.pinned)
                 is_lost = not any(item.value == actual and item.may_follow(last.start_s) for item in commands)

@@ -1,7 +1,7 @@
 """Records a simulated run in the form that the lab's checkers read."""
 
 import contextlib
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Container, Mapping
 from typing import Any
 
 import msgspec
@@ -114,14 +114,16 @@ class SimulatedHistory(History):
             if data is None or compute_blob_ref(data).sha256 != event.sha256:
                 self._unsynced_indices.add(event.monotonic_ns)
 
-    def build_index(self, lost_ids: Container[str], unordered_numbers: Container[int]) -> None:
-        """Omit the acknowledgements of `lost_ids` and the activations of `unordered_numbers`."""
+    def build_index(self, lost_ids: Container[str], may_go_back: Callable[[str, int], bool]) -> None:
+        """Omit the acknowledgements of `lost_ids`, and the activations for whose tower and number `may_go_back`."""
         machines = [node.context for node in self._nodes.values() if node.identity.role is Role.HUB]
         hubs = {hub.id: hub for hub in (context.fleet.get_hub(context.node_id) for context in machines)}
         self.fleet = msgspec.structs.replace(self.fleet, hubs=tuple(hubs.values()))
         events = [item for item in self.events if item.event != "delta_acknowledged" or item.delta_id not in lost_ids]
         events = [
-            item for item in events if item.event != "generation_activated" or item.generation not in unordered_numbers
+            item
+            for item in events
+            if item.event != "generation_activated" or not may_go_back(item.node, item.generation)
         ]
         permanent_fault = FaultRow("partition", list(self._nodes), 0, self.events[-1].time_s, "")
         self.index = EventIndex(events, [permanent_fault])

@@ -56,8 +56,8 @@ class SimulatedOperator:
         return await self.read_release() is not None
 
     async def run_random_command(self) -> None:
-        commands = (self._roll_back, self._publish_models, self._toggle_pin, self._toggle_pause)
-        await self._random.choices(commands, (5, 2, 2, 1))[0]()
+        commands = (self._roll_back, self._publish_models, self._toggle_pin, self._toggle_pause, self._revoke_key)
+        await self._random.choices(commands, (5, 2, 2, 1, 1))[0]()
 
     async def set_paused(self, is_paused: bool) -> None:
         await self._run_command(subjects.PAUSE, is_paused, lambda client: client.set_paused(is_paused))
@@ -123,6 +123,13 @@ class SimulatedOperator:
     async def _toggle_pause(self) -> None:
         if release := await self.read_release():
             await self.set_paused(not release.paused)
+
+    async def _revoke_key(self) -> None:
+        """No settings service runs, so only the version of the revocations reaches the core's processes."""
+        version = len(self._checker.commands[subjects.REVOCATIONS]) + 1
+        for core_id in self._network.fleet.cores_by_id:
+            self._network.nodes[core_id].context.revocations_version = version
+        await self._run_command(subjects.REVOCATIONS, version, lambda client: client.confirm_revocations(version))
 
     async def _run_command(self, subject: str, value: int, run: Callable[[CoreClient], Awaitable[int | None]]) -> None:
         """Record the command for the checker. A generation that `run` returns replaces `value`."""

@@ -199,9 +199,11 @@ def test_publish_to_removed_nodes_that_cannot_reach_the_site_fails_or_survives(s
             core.nodes[core_id].restart()
         await asyncio.sleep(20)
 
-        if site_phase in ("recovered", "has_the_only_hub_link"):
-            with pytest.raises(CallError):
+        is_fenced = site_phase.startswith("reads") and not is_reboot  # They still run the epoch that the site has read.
+        if is_fenced or site_phase in ("recovered", "has_the_only_hub_link"):
+            with pytest.raises(CallError, match="another core has recovered" if is_fenced else None):
                 await core.client.publish_models(build_pair(1), True, True)
+            is_published.set()
             await assert_site_continues(core)
             return
         if site_phase == "reads_a_lagging_machine":  # Only m2 reaches the site, and it reaches no other node.

@@ -14,7 +14,15 @@ from cellcascade.generation import epochs
 from cellcascade.generation.manifest import Signed
 from cellcascade.generation.messages import POLL_HUB, HubPoll
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_hub
-from tests.core.recovery.support import copy_disks, destroy_machines, disconnect_machines, exclude_hub, restore_disks
+from tests.core.recovery.support import (
+    OTHER_MACHINE_IDS,
+    TWO_HUBS,
+    copy_disks,
+    destroy_machines,
+    disconnect_machines,
+    exclude_hub,
+    restore_disks,
+)
 from tests.core.support import MACHINE_IDS, build_pair, wait_until
 from tests.core.virtual_core import run_idle_node, run_on_core
 
@@ -73,6 +81,30 @@ async def test_tower_of_a_higher_forced_epoch_does_not_go_back_and_takes_the_nex
 
     await wait_until(lambda: list_activations(core)[-1] == number)
     assert list_activations(core) == sorted(list_activations(core)) and 40_000_001 in list_activations(core)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
+async def test_tower_orders_two_forced_recoveries_that_share_no_hub(core, monkeypatch, seed):
+    """It shows its generation to its standby hub, and then loses its disk and its home hub."""
+    tower = start_tower(core)
+    await wait_for_released_generation(core)
+    disks = copy_disks(core)
+    disconnect_machines(core, OTHER_MACHINE_IDS)
+    restore_disks(core, disks)
+    force_epoch(monkeypatch, 60_000_001)
+    await exclude_hub(core, "other")
+    await wait_for_released_generation(core)
+    await asyncio.sleep(30)
+
+    destroy_machines(core, [*MACHINE_IDS, "t0"], is_replaced=False)
+    disconnect_machines(core, [])
+    restore_disks(core, disks)
+    await exclude_hub(core, "hub")
+    tower.restart()
+
+    await wait_for_released_generation(core)
+    assert list_activations(core)[-1] > list_activations(core)[-2] == 60_000_001
 
 
 @pytest.mark.parametrize(("old_head", "new_head"), [(1, 1), (3, 1), (2, 2)])

@@ -26,12 +26,6 @@ def test_seed_keeps_every_promise(seed):
     assert all(result.counts[name] for name in ("faults", "deltas_acknowledged", "escalated"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/simulation.md")
-@pytest.mark.parametrize("seed", [10059])
-def test_seed_with_an_open_failure_keeps_every_promise(seed):
-    assert simulate_seed(seed).has_passed
-
-
 @pytest.mark.timeout(1500)
 @pytest.mark.parametrize("apply_mutation", VIOLATED_PROMISES)
 def test_mutation_is_caught(apply_mutation, monkeypatch):

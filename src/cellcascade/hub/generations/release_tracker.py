@@ -22,10 +22,12 @@ from cellcascade.generation.messages import (
     MachinePoll,
     MachineStatus,
 )
+from cellcascade.generation.quorum import decode_release
 from cellcascade.generation.signing import decode_signed, verify_record
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.hub.generations.register import Holdings
 from cellcascade.hub.generations.state import PEER_COUNT, HubGenerationState
+from cellcascade.hub.generations.tower_witness import TowerWitness
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
@@ -61,6 +63,7 @@ class ReleaseTracker:
         self._state = state
         self._on_release = on_release
         self.state_changed = Notifier()
+        self.witness = TowerWitness(store, keyring)
         self._core_poll_requested = context.create_fleet_event()
         self._change_count = 0
         self._poll_requests = [context.create_fleet_event() for _ in range(PEER_COUNT)]
@@ -153,8 +156,7 @@ class ReleaseTracker:
         release, signed = self._get_newest_release()
         if release and signed == self._saved_release and not self._store.unsaved_numbers:
             self._saved_sequence = release.sequence
-        tower_number = 0 if release else self._state.find_highest_tower_number()
-        return Holdings(signed, self._saved_sequence, tuple(self._state.stored), tower_number)
+        return Holdings(signed, self._saved_sequence, tuple(self._state.stored), self.witness.get_number(release))
 
     def notify_peers(self) -> None:
         """Make the peers read this machine's status now instead of at their next interval."""
@@ -229,6 +231,9 @@ class ReleaseTracker:
         unix_time_s, version = self._context.get_unix_time_s(), self._context.revocations_version
         is_saved = signed == self._saved_release and not self._store.unsaved_numbers
         freshness = self._get_release_freshness()
+        for registered in self._state.list_registered_releases()[:1]:  # A replaced core learns of its successor.
+            if known_release and decode_release(registered).min_generation > known_release.min_generation:
+                signed = registered
         poll = CorePoll(signed, stored, newest, unix_time_s, is_saved, version, tuple(self._state.stored), freshness)
         timeout_s = 8 * self._context.fleet.distribution.poll_timeout_s
         response = await self._transport.call_method(site_id, POLL_CORE, poll, timeout_s)

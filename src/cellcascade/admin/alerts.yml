@@ -24,6 +24,17 @@ groups:
         annotations:
           summary: "The towers of hub {{ $labels.hub }} compute more than 1% of their own answers too late."
 
+      - alert: CellcascadeTowersOverloaded
+        expr: |
+          max by (hub) (
+            rate(cellcascade_core_fleet_shed_rows_total[5m]) / rate(cellcascade_core_fleet_decisions_total[5m])
+          ) > 0.001
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Towers of hub {{ $labels.hub }} lack the CPU for their load, and shed rows."
+          description: "`cellcascade status {{ $labels.hub }}` lists them."
+
       - alert: CellcascadeEscalationAvalanche
         expr: |
           max by (hub) (

@@ -87,6 +87,7 @@ def _format_status(core: CoreStatus | None, summary: FleetSummary) -> str:
         "Fallbacks": _format_rates(traffic.fallbacks_per_s),
         "Miss causes": _format_rates(traffic.misses_per_s),
         "Escalation time": _format_stage_times(traffic.stage_times),
+        "Shed rows": format_share(traffic.shed_share, 2) if traffic.shed_share else "",
         "Errors": _format_rates(traffic.errors_per_s),
         "Unsent deltas": f"{towers.outbox_deltas:,}",
     }
@@ -214,6 +215,7 @@ def _describe_node(role: str, node: NodeSummary) -> dict[str, object]:
             f"{'/'.join(STAGES)} ms": "/".join(f"{time.mean_ms:.1f}" for time in node.traffic.stage_times.values()),
             **_describe_quality(node),
             "unsent deltas": node.outbox_deltas,
+            "shed": format_share(node.traffic.shed_share, 2) if node.traffic.shed_share else "",
             "errors": _format_rates(node.traffic.errors_per_s),
             "fallbacks": _format_rates(node.traffic.fallbacks_per_s),
             "miss causes": _format_rates(node.traffic.misses_per_s),

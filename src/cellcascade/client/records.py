@@ -41,7 +41,7 @@ class NotReadyError(TowerError):
 
 
 class OverloadedError(TowerError):
-    """The tower's request queue is full."""
+    """The tower has shed a row, and its generation has no fallback model."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,6 +60,8 @@ class Decision:
     """The names of the classes that `action` and `probabilities` index."""
     request_id: int = field(default=0, compare=False)
     """Names the decision in `report_outcomes_by_id`, and in the tower's decision log."""
+    is_fallback_model: bool = False
+    """The overloaded tower shed the row. The answer and `tower_confidence` are those of the small fallback model."""
 
     @property
     def action_name(self) -> str:

@@ -77,6 +77,7 @@ class ClientSession:
             flags & DecisionFlag.REDUCED_PRECISION.value > 0,
             next(names[decision_type] for item, names in self._announcements if item.generation <= generation),
             request_id,
+            flags & DecisionFlag.FALLBACK_MODEL.value > 0,
         )
 
 

@@ -7,6 +7,7 @@
         requests/<tower>.bin       REQUEST_DTYPE records, one per row that was scheduled
         decisions/<tower>.bin      DECISION_DTYPE records, one per decision that the client returned
         samples/<tower>.jsonl      SampledDecision
+        samples/<tower>.shed.bin   the float32 features of every shed row, in the order of the decision records
         links/<link name>.<n>.bin  TRAFFIC_DTYPE records; the files of one link name are added up
         faults.jsonl               FaultRecord
         resources.jsonl            ResourceSample
@@ -23,6 +24,7 @@ from typing import Literal
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 REQUEST_DTYPE = np.dtype([("scheduled_ns", "<i8"), ("send_lag_us", "<u4"), ("decision_type", "u1"), ("label", "u1")])
 
@@ -31,17 +33,21 @@ DECISION_DTYPE = np.dtype(
         ("row_index", "<u4"),  # Index of the row in the tower's request file.
         ("received_ns", "<i8"),
         ("generation", "<u4"),
-        ("source", "u1"),  # A client Source value, or one of the two codes below.
-        ("reason", "u1"),  # A client FallbackReason value, or the code below; 0 is none.
+        ("source", "u1"),  # A client Source value, or one of the codes below.
+        ("reason", "u1"),  # A client FallbackReason value, or one of the codes below; 0 is none.
         ("action", "u1"),
         ("tower_confidence", "<f4"),
         ("label_probability", "<f4"),  # The probability that the decision gave to the true label.
     ]
 )
+SOURCE_OVERLOADED = 253
+"""The tower returned the `overloaded` error."""
 SOURCE_NOT_READY = 254
 """The tower returned the `not_ready` error."""
 SOURCE_ERROR = 255
 """The tower returned another error. A row whose connection failed has no record."""
+REASON_FALLBACK_MODEL = 254
+"""The decision had the FALLBACK_MODEL flag, and the reason LOCAL_DEADLINE."""
 REASON_REDUCED_PRECISION = 255
 """The decision had the REDUCED_PRECISION flag."""
 
@@ -49,6 +55,11 @@ TRAFFIC_DTYPE = np.dtype([("time_ns", "<i8"), ("up_bytes", "<u4"), ("down_bytes"
 """Wire bytes offered to a link, before its limiter, in the TRAFFIC_BIN_NS from `time_ns`. Empty bins are omitted."""
 TRAFFIC_BIN_NS = 10_000_000
 MODEL_TIMINGS_NAME = "model_timings.jsonl"
+
+
+def mark_shed_rows(decisions: NDArray[np.void]) -> NDArray[np.bool_]:
+    """`decisions` are DECISION_DTYPE records."""
+    return np.asarray((decisions["source"] == SOURCE_OVERLOADED) | (decisions["reason"] == REASON_FALLBACK_MODEL))
 
 
 class RunInfo(msgspec.Struct, kw_only=True):

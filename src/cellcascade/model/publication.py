@@ -26,6 +26,7 @@ from cellcascade.model.spec import DecisionType, Gate, LabelledRows, Model, Mode
 from cellcascade.model.training.action_costs import check_action_costs
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, calibrate_gates
 from cellcascade.model.training.class_order import check_class_order, check_labelled_order
+from cellcascade.model.training.distillation import attach_fallback_models
 from cellcascade.model.training.evaluation import PairAnswers, compute_model_probabilities, is_better_than_constant
 from cellcascade.model.training.input_transform import compute_typical_row
 from cellcascade.model.training.operating_point import create_weighted_gates
@@ -165,7 +166,7 @@ def calibrate_pair(
     weighted = create_weighted_gates(ModelPair(tower, hub, pair.gates), rows)
     fitted = calibrate_gates(tower, hub, rows, settings.escalation_share, None, weighted, MIN_CALIBRATION_ROWS)
     gates = (old if old.decision_type in fixed_types else new for old, new in zip(pair.gates, fitted, strict=True))
-    return ModelPair(tower, hub, tuple(gates))
+    return attach_fallback_models(ModelPair(tower, hub, tuple(gates)), rows)
 
 
 def check_predictive_power(pair: ModelPair, rows: LabelledRows) -> None:

@@ -125,7 +125,7 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
     scorer: bytes = b""
     """Empty, or a float32 weight for each feature and then a bias, which predict where the hub disagrees."""
     tower_class_weights: tuple[float, ...] = ()
-    """Empty, or the class weights that learning keeps. This field and the following ones affect no answer."""
+    """Empty, or the class weights that learning keeps. The fields from here to `fallback` affect no answer."""
     hub_class_weights: tuple[float, ...] = ()
     has_provisional_weights: bool = True
     """Whether the fleet's outcomes have yet to show the class weights of the import, as in a gate of release 0.4."""
@@ -135,6 +135,8 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
     """Whether the fleet reports almost no outcomes of this decision type, so that learning keeps its answers."""
     has_confirmed_weights: bool = False
     """Whether the operator intends the tower model's class weights. A faulty bias shows the same weights."""
+    fallback: bytes = b""
+    """Empty, or the encoded FallbackHead that answers shed rows. Release 0.4 would leave it out of the content hash."""
 
     def get_class_weights(self, for_hub: bool) -> tuple[float, ...]:
         return self.hub_class_weights if for_hub else self.tower_class_weights
@@ -142,13 +144,15 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
     def summarize_for_log(self) -> "Gate":
         """Return the gate without the fields that grow with the feature count, which may not fit a log line."""
         return msgspec.structs.replace(
-            self, row_encoding=None, scorer=b"", tower_class_weights=(), hub_class_weights=()
+            self, row_encoding=None, scorer=b"", tower_class_weights=(), hub_class_weights=(), fallback=b""
         )
 
     def list_hashed_fields(self) -> list[Any]:
         """Return the fields that affect answers, without trailing defaults, so that a new field changes no hash."""
         fields = msgspec.structs.fields(self)[: self.__struct_fields__.index("tower_class_weights")]
         values = [getattr(self, field.name) for field in fields]
+        if self.fallback:
+            return [*values, self.fallback]
         while values[-1] == fields[len(values) - 1].default:
             values.pop()
         return values

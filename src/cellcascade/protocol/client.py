@@ -70,7 +70,7 @@ class FallbackReason(IntEnum):
     GENERATION_UNAVAILABLE = 5
     """The hub does not serve the generation that the tower used."""
     LOCAL_DEADLINE = 6
-    """The tower's own answer was too late to be `LOCAL`, or too late to escalate."""
+    """The tower's own answer was too late to be `LOCAL`, or too late to escalate, or the tower shed the row."""
     HUB_ERROR = 7
     """The hub model failed on the row or returned a value that is not finite."""
     LINK_LATENCY = 8
@@ -82,6 +82,8 @@ class DecisionFlag(IntFlag):
     """The tower's answer to a row that it escalates, labelled as a `TIMEOUT` fallback. The final record follows."""
     REDUCED_PRECISION = 2
     """The hub computed the answer from features that the tower encoded with reduced precision."""
+    FALLBACK_MODEL = 4
+    """The overloaded tower shed the row, and the generation's fallback model computed the answer."""
 
 
 class ErrorCode(IntEnum):
@@ -102,7 +104,7 @@ class ErrorCode(IntEnum):
             ErrorCode.NON_FINITE: "a feature is NaN or above 1e9 in magnitude, or the model failed on the row",
             ErrorCode.UNKNOWN_DECISION_TYPE: "the active generation has no head for the row's decision_type",
             ErrorCode.INVALID_OUTCOME: "an outcome has an invalid label, decision_type or feature",
-            ErrorCode.OVERLOADED: "the tower's request queue is full",
+            ErrorCode.OVERLOADED: "the tower has more rows than it can compute in time, and no fallback model",
         }[self]
 
 

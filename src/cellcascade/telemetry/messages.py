@@ -37,6 +37,7 @@ COUNTER_NAMES = (
     "client_errors_total:protocol",
     "overflow_rows_total",
     "standby_escalated_total",
+    "shed_rows_total",
 )
 """Keys of `NodeContext.metrics`, in wire order. A change other than an append needs new method versions."""
 _COUNTER_INDICES = {name: index for index, name in enumerate(COUNTER_NAMES)}

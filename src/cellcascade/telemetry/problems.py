@@ -13,6 +13,7 @@ from cellcascade.telemetry.summary import FleetSummary, HubSummary, NodeSummary,
 MIN_ON_TIME_SHARE = 0.99
 MIN_CONNECTED_SHARE = 0.95
 MAX_ERROR_SHARE = 0.001
+MAX_SHED_SHARE = 0.001
 _MAX_LISTED_COUNT = 3
 _STANDBY_PROBLEMS: dict[StandbyState, str] = {
     "active": "Towers on their standby",
@@ -126,6 +127,8 @@ def _list_hub_problems(hub: HubSummary) -> Iterator[tuple[Problem, str]]:
     if traffic.error_share > MAX_ERROR_SHARE:
         code = max(traffic.errors_per_s, key=traffic.errors_per_s.__getitem__)
         yield Problem("critical", "Failed requests"), f"{hub.id} ({traffic.error_share:.1%}, {code})"
+    if traffic.shed_share > MAX_SHED_SHARE:
+        yield Problem("warning", "Overloaded towers"), f"{hub.id} ({traffic.shed_share:.1%} of rows shed)"
     if hub.is_unreachable:
         return
     if machine_ids := [machine.id for machine in hub.machines if machine.generation is None]:

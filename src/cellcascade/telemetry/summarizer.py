@@ -24,6 +24,7 @@ from cellcascade.telemetry.escalations import (
 from cellcascade.telemetry.messages import (
     COUNTER_NAMES,
     LINK_COUNTERS,
+    REQUEST_COUNTERS,
     NodeReport,
     compute_increments,
     decode_report,
@@ -333,6 +334,7 @@ class FleetSummarizer:
             errors_per_s=select_rates("client_errors_total:"),
             misses_per_s=select_rates("escalation_misses_total:"),
             stage_times=summarize_histograms(totals.histograms),
+            shed_share=_compute_share(rates["shed_rows_total"], sum(rates[name] for name in REQUEST_COUNTERS)) or 0.0,
         )
 
     def _compute_link_mbps(self, rates: Rates) -> Rates:
@@ -353,11 +355,15 @@ def _compute_miss_rates(rates: Rates) -> Rates:
     """Rows in flight at a report skew `low_confidence_total` against `escalated_total`, so fallbacks bound the misses.
 
     Every fallback is a miss, except that `local_deadline` also marks late answers to confident rows.
+    The rows that got an `overloaded` error would have escalated as often as the others.
     """
     fallbacks = _sum_counters(rates, "fallbacks_total")
     least_misses = fallbacks - _sum_counters(rates, "fallbacks_total:local_deadline")
-    unanswered = _sum_counters(rates, "low_confidence_total") - _sum_counters(rates, "escalated_total")
-    return np.minimum(np.maximum(unanswered, least_misses), fallbacks)
+    low_confidence = _sum_counters(rates, "low_confidence_total")
+    unanswered = low_confidence - _sum_counters(rates, "escalated_total")
+    refused = _sum_counters(rates, "client_errors_total:overloaded") * low_confidence
+    refused /= np.maximum(_sum_counters(rates, "decisions_total"), 1e-9)
+    return np.asarray(np.minimum(np.maximum(unanswered, least_misses), fallbacks) + refused)
 
 
 def _sum_counters(rates: Rates, prefix: str) -> Rates:

@@ -32,6 +32,8 @@ class Traffic(msgspec.Struct, frozen=True):
     """By cause."""
     stage_times: dict[str, StageTime] = {}
     """Of the answered escalations."""
+    shed_share: float = 0.0
+    """Of the requests, those that the tower model had no time for."""
 
     @property
     def error_share(self) -> float:

@@ -22,6 +22,7 @@ from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.core.validation.action_changes import count_fleet_changes
 from cellcascade.core.validation.child_process import ResultT, run_in_child
 from cellcascade.core.validation.class_evidence import check_class_evidence
+from cellcascade.core.validation.fallback_rows import complete_fallback_models
 from cellcascade.core.validation.import_precision import validate_import_precision
 from cellcascade.core.validation.model_checks import compute_import_row_limit, validate_import
 from cellcascade.core.validation.recent_rows import decode_state
@@ -293,7 +294,8 @@ def _validate_pair(
     pair = inherit_class_weights(pair, released_gates, recent.rows)
     is_validated = not skip_validation and validate_import(pair, current, samples, settings, trusted_rows)
     changes = count_fleet_changes(pair, current, samples, trusted_rows) if current else None
-    return is_validated, validate_import_precision(pair, samples, skip_validation).gates, changes
+    pair = validate_import_precision(pair, samples, skip_validation)
+    return is_validated, complete_fallback_models(pair, recent.rows, trusted_rows).gates, changes
 
 
 def _check_free_queue(state: CoreState, request: PublishRequest) -> None:

@@ -35,6 +35,8 @@ MAX_OUTAGE_INCREASE = 0.8
 """Errors of any kind reject an import if nearly all requests, or all escalations, start to fail with it."""
 MAX_MISS_INCREASE = 0.05
 MAX_LATE_INCREASE = 0.2
+MAX_SHED_INCREASE = 0.01
+"""A model that is slightly too slow for a tower makes no row late, because the tower sheds the excess."""
 MAX_RELATIVE_LOSS_INCREASE = 0.2
 CANARY_COST_DEVIATION = 0.05
 """Two equally good models differ by about this share of the cost on one tower, so a few canaries misjudge the fleet."""
@@ -55,6 +57,9 @@ _HUB_ERRORS = checks.DeadlineCheck(_MISSED, MAX_MISS_INCREASE, ("fallbacks_total
 _ALL_MISSES = checks.DeadlineCheck(_MISSED, MAX_MISS_INCREASE, (*checks.ESCALATION_FALLBACKS, _OVERFLOW), _ESCALATIONS)
 _QUEUE_MISSES = checks.SharedWorkerCheck(
     f"{_MISSED} (hub_queue)", MAX_MISS_INCREASE, ("escalation_misses_total:hub_queue", _OVERFLOW), _ESCALATIONS
+)
+_SHED_ROWS = checks.DeadlineCheck(
+    "share of shed rows", MAX_SHED_INCREASE, ("shed_rows_total",), REQUEST_COUNTERS, MAX_ERROR_TOWER_SHARE
 )
 
 Reports = Mapping[str, NodeReports]
@@ -314,6 +319,7 @@ class TrialEvaluator:
             result.append(TowerCheck("share of failed requests", MAX_OUTAGE_INCREASE, ERROR_COUNTERS, REQUEST_COUNTERS))
             late = ("fallbacks_total:local_deadline", "client_errors_total:overloaded")
             result.append(checks.DeadlineCheck("share of late decisions", MAX_LATE_INCREASE, late, REQUEST_COUNTERS))
+            result.append(_SHED_ROWS)
         # Without control towers, drift would reject the learned generation that adapts to it. A comparison with
         # its parent on the same rows has no such bias.
         if self.trial.stage == "canary" or not self.baseline.was_compared_by_core:

@@ -30,7 +30,7 @@ from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation.epochs import count_remaining_numbers
 from cellcascade.generation.history import ReleaseRecord
-from cellcascade.generation.manifest import GenerationKind, Manifest, ModelRef, Release, Signed
+from cellcascade.generation.manifest import FLEET_FORMAT, GenerationKind, Manifest, ModelRef, Release, Signed
 from cellcascade.generation.model_store import save_model
 from cellcascade.generation.provenance import Provenance
 from cellcascade.generation.signing import compute_manifest_hash, renew_signature, sign_record
@@ -277,6 +277,9 @@ class Replica:
         is_other_lineage = patch_base and base.released and base.released.lineage != successor.lineage
         # Within an epoch, a higher generation that a hub has returned must not age the towers' deltas.
         is_same_epoch = parent is not None and parent.height and parent.number == number - 1
+        gates = successor.pair.gates
+        if base.state.release.fleet_format < FLEET_FORMAT and successor.kind != "rollback":
+            gates = tuple(replace(gate, fallback=b"") for gate in gates)
         manifest = Manifest(
             number=number,
             parent_hash=compute_manifest_hash(base.signed_manifests[parent.number]) if parent else None,
@@ -288,7 +291,7 @@ class Replica:
             ),
             hub=_build_model_ref(successor.pair.hub, successor.hub_patch, patch_base.hub if patch_base else None),
             feature_count=successor.pair.hub.spec.feature_count,
-            gates=successor.pair.gates,
+            gates=gates,
             receipt=compute_blob_ref(receipt_data),
             ledger=compute_blob_ref(ledger_data),
             has_exact_ledger=True,

@@ -13,11 +13,13 @@ from cellcascade.lab.checker.events import DISCONNECTING_FAULTS, PROCESS_FAULTS,
 from cellcascade.lab.checker.violations import Promise, Violations
 from cellcascade.lab.history import (
     DECISION_DTYPE,
+    REASON_FALLBACK_MODEL,
     REASON_REDUCED_PRECISION,
     REQUEST_DTYPE,
     SOURCE_NOT_READY,
     HostInfo,
     SampledDecision,
+    mark_shed_rows,
 )
 from cellcascade.lab.report.fields import FaultRow, TowerRow
 from cellcascade.model.spec import DecisionType
@@ -47,6 +49,20 @@ class Sample(msgspec.Struct, array_like=True):
     tower_confidence: float
     probabilities: list[float]
     is_reduced_precision: bool = False
+    is_fallback_model: bool = False
+
+
+class ShedRows(msgspec.Struct, array_like=True):
+    """The rows that one tower shed under one generation. Only the tower model shows which would have escalated."""
+
+    tower_id: str
+    selections: list[str]
+    generation: int
+    distinct_count: int
+    distinct_rows: bytes
+    """Each is its decision type and then its features, as float32."""
+    occurrences: bytes
+    """Three int32 arrays: each row's index in `distinct_rows`, its second, and whether the tower was connected."""
 
 
 def read_records(path: Path, dtype: np.dtype[np.void]) -> NDArray[np.void]:
@@ -78,6 +94,8 @@ class TowerHistory:
         self._sample_path = host_directory / "samples" / f"{tower_id}.jsonl"
         self._requests = read_records(host_directory / "requests" / f"{tower_id}.bin", REQUEST_DTYPE)
         responses = read_records(host_directory / "decisions" / f"{tower_id}.bin", DECISION_DTYPE)
+        self._shed_indices = responses["row_index"][mark_shed_rows(responses)]
+        self._shed_features = read_records(self._sample_path.with_suffix(".shed.bin"), np.dtype("V4")).view("<f4")
         if (is_unrequested := responses["row_index"] >= len(self._requests)).any():
             message = f"{tower_id}: responses to rows that were never requested"
             self.violations.add_violation("deadline", message, int(is_unrequested.sum()))
@@ -93,7 +111,10 @@ class TowerHistory:
         deadline_ms = np.where(self._sources == Source.LOCAL, LOCAL_DEADLINE_MS, ESCALATED_DEADLINE_MS)
         self._is_late = self._latency_ms > deadline_ms
         self._is_stopped = self._mask_faults(PROCESS_FAULTS)
-        self._is_low_confidence = self._is_decided & (self._responses["tower_confidence"] < self._get_thresholds())
+        self._is_shed = mark_shed_rows(self._responses)
+        self._is_computed = self._is_decided & ~self._is_shed
+        self._is_low_confidence = self._is_computed & (self._responses["tower_confidence"] < self._get_thresholds())
+        """`count_shed_escalations` adds the shed rows."""
         self._is_on_time = self._is_low_confidence & (self._sources == Source.ESCALATED) & ~self._is_late
         self._has_wrong_label = self._is_late & np.isin(self._sources, [Source.LOCAL, Source.ESCALATED])
         self._is_late_fallback = self._is_late & (self._sources == Source.LOCAL_FALLBACK) & ~self._is_stopped
@@ -108,6 +129,8 @@ class TowerHistory:
         self._report_rows("deadline", is_running & ~self._is_decided & ~is_catching_up, lambda _: "no decision")
         self._report_rows("deadline", self._is_decided & is_unexplained, lambda _: "fallback without a reason")
         self._report_rows("deadline", is_unmarked, lambda _: "low-confidence local answer not marked as a fallback")
+        is_mislabelled = self._is_shed & np.isin(self._sources, [Source.LOCAL, Source.ESCALATED])
+        self._report_rows("deadline", is_mislabelled, lambda _: "fallback model's answer not marked as a fallback")
         self._report_late_rows(self._has_wrong_label, "wrong label")
         self._report_late_rows(self._is_late_fallback, "late fallback")
         self._report_late_rows(is_running & self._is_late & is_catching_up, "late not_ready error")
@@ -147,7 +170,11 @@ class TowerHistory:
         seconds = np.clip(self._scheduled_s.astype(np.int64), 0, second_count - 1)
         is_connected = ~self._mask_faults(DISCONNECTING_FAULTS)
         masks = {
+            "requested": seconds >= 0,
             "decided": self._is_decided,
+            "answered": self._is_decided & (self._latency_ms <= ESCALATED_DEADLINE_MS),
+            "computed": self._is_computed,
+            "shed": self._is_shed,
             "unavailable": ~self._is_decided | (self._is_stopped & self._is_late),
             "correct": self._is_decided & (self._responses["action"] == self._requests["label"]),
             "low_confidence": self._is_low_confidence,
@@ -160,7 +187,8 @@ class TowerHistory:
         }
         counts = {name: np.bincount(seconds[mask], minlength=second_count) for name, mask in masks.items()}
         is_fallback = self._is_decided & (self._sources == Source.LOCAL_FALLBACK)
-        reasons = self._responses["reason"][is_fallback] % len(FallbackReason)
+        reasons = np.where(self._is_shed, FallbackReason.LOCAL_DEADLINE, self._responses["reason"])
+        reasons = reasons[is_fallback] % len(FallbackReason)
         counts["fallbacks"] = count_by_second(seconds[is_fallback], reasons, second_count, len(FallbackReason))
         # A slow local answer is labelled as a fallback, so the source would leave the slowest rows out.
         selections = {"local_latency": ~self._is_low_confidence, "escalated_latency": self._sources == Source.ESCALATED}
@@ -198,10 +226,29 @@ class TowerHistory:
                 float(self._responses["tower_confidence"][row]),
                 sample.probabilities,
                 bool(self._responses["reason"][row] == REASON_REDUCED_PRECISION),
+                bool(self._responses["reason"][row] == REASON_FALLBACK_MODEL),
             )
             for sample in read_json_lines(self._sample_path, SampledDecision)
             if self._is_decided[row := sample.row_index]
         ]
+
+    def list_shed_rows(self, selections: list[str], second_count: int) -> list[ShedRows]:
+        """An `overloaded` error has no generation, so it gets the highest one of the rows up to it."""
+        if not ((is_requested := self._shed_indices < len(self._requests)).any() and self._is_decided.any()):
+            return []
+        rows, features = self._shed_indices[is_requested], self._shed_features.reshape(len(is_requested), -1)
+        table = np.column_stack([self._requests["decision_type"][rows], features[is_requested]])
+        generations = np.maximum.accumulate(self._generations.clip(self._generations[self._is_decided].min()))[rows]
+        seconds = self._scheduled_s[rows].clip(0, second_count - 1)
+        is_connected, result = ~self._mask_faults(DISCONNECTING_FAULTS)[rows], []
+        for generation in np.unique(generations).tolist():
+            mask = generations == generation
+            distinct, indices = np.unique(table[mask].view(f"V{table[0].nbytes}").ravel(), return_inverse=True)
+            occurrences = np.array([indices, seconds[mask], is_connected[mask]]).astype("<i4").tobytes()
+            result.append(
+                ShedRows(self._tower_id, selections, generation, len(distinct), distinct.tobytes(), occurrences)
+            )
+        return result
 
     def _get_thresholds(self) -> NDArray[np.float32]:
         """Return each row's threshold. `check_content_hashes` compares the logged gates with the signed ones."""

@@ -16,10 +16,13 @@ _SHARES = {
     "on_time_share": ("on_time", "low_confidence"),
     "connected_on_time_share": ("connected_on_time", "connected_low_confidence"),
     "low_confidence_share": ("low_confidence", "decided"),
+    "answered_share": ("answered", "requested"),
+    "shed_share": ("shed", "requested"),
     "accuracy": ("correct", "decided"),
 }
 _LATENCIES = {"local_p999_ms": "local_latency", "escalated_p999_ms": "escalated_latency"}
-DECISION_FIGURES = {*_SHARES, *_LATENCIES, "on_time_rows_per_s"}
+_RATES = {"on_time_rows_per_s": "on_time", "computed_rows_per_s": "computed"}
+DECISION_FIGURES = {*_SHARES, *_LATENCIES, *_RATES}
 
 
 class DecisionFigures:
@@ -35,7 +38,7 @@ class DecisionFigures:
         elif expectation.figure in _LATENCIES:
             value = self.compute_p999_ms(_LATENCIES[expectation.figure], seconds)
         else:
-            value = float(self._counts["on_time"][seconds].mean())
+            value = float(self._counts[_RATES[expectation.figure]][seconds].mean())
         return ExpectationRow(str(expectation), value, expectation.is_met_by(value))
 
     def list_intervals(self, group: str, edges_s: Sequence[int]) -> list[IntervalRow]:
@@ -65,7 +68,7 @@ class DecisionFigures:
         )
 
     def get_total(self, name: str, seconds: slice = slice(None)) -> int:
-        return int(self._counts[name][seconds].sum())
+        return int(self._counts[name][seconds].sum()) if name in self._counts else 0
 
     def compute_share(self, part: str, whole: str, seconds: slice = slice(None)) -> float | None:
         if whole not in self._counts:  # Virtual time has no steal time and no gauges.

@@ -10,7 +10,7 @@ import zstandard
 
 from cellcascade.config.fleet import Fleet, load_fleet
 from cellcascade.lab.checker.accounts import count_accounts
-from cellcascade.lab.checker.decisions import Counts, Sample, TowerHistory, add_counts, read_records
+from cellcascade.lab.checker.decisions import Counts, Sample, ShedRows, TowerHistory, add_counts, read_records
 from cellcascade.lab.checker.events import ACCOUNT_EVENT, Event, EventIndex, read_events, read_faults, read_json_lines
 from cellcascade.lab.checker.figures import DecisionFigures
 from cellcascade.lab.checker.host_usage import count_steal_time, measure_host_usage
@@ -41,10 +41,15 @@ class HostSummary(msgspec.Struct):
     shared_traffic: dict[str, bytes] = {}
     """TRAFFIC_DTYPE records, timed from the start of the load, of the links that other hosts may also use."""
     usage: HostUsage | None = None
+    shed_rows: list[ShedRows] = []
 
     def get_counts(self, selection: str) -> Counts:
         items = self.counts.get(selection, {}).items()
         return {name: np.frombuffer(zstandard.decompress(data), "<i8") for name, data in items}
+
+    def add_counts(self, selection: str, counts: Counts) -> None:
+        add_counts(total := self.get_counts(selection), counts)
+        self.counts[selection] = {name: zstandard.compress(row.astype("<i8").tobytes()) for name, row in total.items()}
 
     def build_row(self) -> HostRow:
         row = HostRow(
@@ -121,12 +126,13 @@ def _add_decisions(
         summary.samples += tower.read_samples()
         summary.max_send_lag_ms = max(summary.max_send_lag_ms, tower.get_max_send_lag_ms())
         keys = {ALL_TOWERS, *(key for key, tower_ids in selections.items() if path.stem in tower_ids)}
+        summary.shed_rows += tower.list_shed_rows(sorted(keys), second_count)
         counts = tower.count_decisions(second_count) | steal_counts
         counts |= count_accounts(all_events.get_events(ACCOUNT_EVENT, path.stem), counts, summary.host.start_ns)
         for key in keys:
             add_counts(totals[key], counts)
     for key, total in totals.items():
-        summary.counts[key] = {name: zstandard.compress(row.astype("<i8").tobytes()) for name, row in total.items()}
+        summary.add_counts(key, total)
 
 
 def _add_traffic(summary: HostSummary, directory: Path, fleet: Fleet) -> None:

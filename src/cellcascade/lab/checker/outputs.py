@@ -1,23 +1,29 @@
 """Checks `generation_match` by recomputing sampled decisions, and scores those decisions against their labels."""
 
 from collections import defaultdict
+from functools import lru_cache
+from operator import attrgetter
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
-from cellcascade.lab.checker.decisions import Sample
+from cellcascade.lab.checker.decisions import Counts, Sample, add_counts
 from cellcascade.lab.checker.history import History
 from cellcascade.lab.report.fields import LogLoss, Quality
+from cellcascade.lab.scenario.expectation import ALL_TOWERS
 from cellcascade.model.format.row_encoding import RowCodec
+from cellcascade.model.serving.fallback import FallbackModel
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import compute_row_losses
 from cellcascade.model.serving.runtime import compute_all_logits
+from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType
 
 PROBABILITY_TOLERANCE = 2e-4
 """Covers float32 rounding, which depends on the batch size and the CPU."""
 
+_SHED_BATCH_ROWS = 1024
 _SCORE_DTYPE = np.dtype(
     [("decision_type", "u1"), ("is_positive", "?")]
     + [(f"{system}_{figure}", "f8") for system in ("tower_only", "cascade") for figure in ("loss", "score")]
@@ -37,6 +43,44 @@ def recompute_decisions(history: History) -> NDArray[np.void]:
         except InputError as error:
             history.violations.add_violation("generation_match", f"generation {number}: {error}", len(samples))
     return np.concatenate(scores)
+
+
+def count_shed_escalations(history: History) -> None:
+    """Add the shed rows that are below their generation's threshold to the low-confidence counts, as misses."""
+
+    @lru_cache(maxsize=2)
+    def load_tower_model(number: int) -> ServedModel:
+        manifest = history.archive.manifests[number]
+        tower = history.archive.load_model(manifest.tower.spec)
+        return ServedModel(number, manifest.feature_count, manifest.gates, tower, for_hub=False)
+
+    for summary in history.summaries:
+        towers, totals = {tower.tower_id: tower for tower in summary.towers}, defaultdict[str, Counts](dict)
+        second_count = len(summary.get_counts(ALL_TOWERS).get("decided", ()))
+        for item in sorted(summary.shed_rows, key=attrgetter("generation")):
+            table = np.frombuffer(item.distinct_rows, "<f4").reshape(item.distinct_count, -1)
+            types, features = table[:, 0].astype(np.uint8), np.ascontiguousarray(table[:, 1:])
+            try:
+                model = load_tower_model(item.generation)
+            except (InputError, KeyError) as error:
+                message = f"the rows that generation {item.generation} shed cannot be recomputed: {error!r}"
+                history.violations.add_violation("generation_match", message)
+                continue
+            parts = np.array_split(features, len(features) // _SHED_BATCH_ROWS + 1)
+            is_low = model.gate.evaluate_tower(np.concatenate(list(map(model.compute_logits, parts))), types, features)[
+                2
+            ]
+            indices, seconds, is_connected = np.frombuffer(item.occurrences, "<i4").reshape(3, -1)
+            masks = {
+                "low_confidence": is_low[indices],
+                "connected_low_confidence": is_low[indices] & (is_connected > 0),
+            }
+            counts = {name: np.bincount(seconds[mask], minlength=second_count) for name, mask in masks.items()}
+            towers[item.tower_id].low_confidence_count += int(is_low[indices].sum())
+            for selection in item.selections:
+                add_counts(totals[selection], counts)
+        for selection, counts in totals.items():
+            summary.add_counts(selection, counts)
 
 
 def compute_log_loss(scores: NDArray[np.void]) -> LogLoss:
@@ -89,6 +133,11 @@ def _recompute_generation(history: History, number: int, samples: list[Sample]) 
     hub_logits = compute_all_logits(hub, hub_features[escalated], for_hub=True)
     hub_only = gate.compute_hub_probabilities(hub_logits, types[escalated])
     expected[escalated] = gate.blend_probabilities(tower_only[escalated], hub_only, types[escalated])
+    if shed := [index for index, sample in enumerate(samples) if sample.is_fallback_model]:
+        fallback = FallbackModel(tower.spec.heads, manifest.gates, tower.resolve_schema(manifest.feature_count))
+        if not fallback.decision_types.issuperset(types[shed].tolist()):
+            raise InputError("decisions are marked as the fallback model's, but the core signed no such model")
+        expected[shed], confidence[shed], _ = fallback.answer_rows(types[shed], features[shed])
     for row, sample in zip(actual, samples, strict=True):
         row[: len(sample.probabilities)] = sample.probabilities
     errors = np.maximum.reduce(

@@ -13,7 +13,12 @@ from cellcascade.lab.checker.generations import GenerationChecker, find_longest_
 from cellcascade.lab.checker.history import History
 from cellcascade.lab.checker.host_summary import merge_figures
 from cellcascade.lab.checker.links import LinkChecker
-from cellcascade.lab.checker.outputs import compute_log_loss, compute_quality, recompute_decisions
+from cellcascade.lab.checker.outputs import (
+    compute_log_loss,
+    compute_quality,
+    count_shed_escalations,
+    recompute_decisions,
+)
 from cellcascade.lab.history import TRAFFIC_DTYPE, PollRecord
 from cellcascade.lab.report.fields import MonitoringRow, Report
 from cellcascade.lab.report.html_page import render_report
@@ -39,6 +44,7 @@ def build_report(history: History) -> Report:
     generations.check_monotonicity()
     generations.check_convergence()
     scores = recompute_decisions(history)
+    count_shed_escalations(history)
     link_ratios = _check_shared_links(history)
 
     selections = merge_figures(history.summaries)
@@ -79,6 +85,7 @@ def build_report(history: History) -> Report:
         wrong_label_count=figures.get_total("wrong_label"),
         late_fallback_count=figures.get_total("late_fallback"),
         reduced_precision_count=figures.get_total("reduced_precision"),
+        shed_count=figures.get_total("shed"),
         fallback_counts=figures.count_fallbacks(),
         local_p999_ms=figures.compute_p999_ms("local_latency"),
         escalated_p999_ms=figures.compute_p999_ms("escalated_latency"),

@@ -9,11 +9,14 @@ from numpy.typing import NDArray
 from cellcascade.lab.file_appender import FileAppender
 from cellcascade.lab.history import (
     DECISION_DTYPE,
+    REASON_FALLBACK_MODEL,
     REASON_REDUCED_PRECISION,
     REQUEST_DTYPE,
     SOURCE_ERROR,
     SOURCE_NOT_READY,
+    SOURCE_OVERLOADED,
     SampledDecision,
+    mark_shed_rows,
 )
 from cellcascade.lab.load.row_pool import RowPool
 from cellcascade.protocol.client import ESCALATED_DEADLINE_NS, DecisionFlag, ErrorCode, FallbackReason, Records, Source
@@ -45,6 +48,7 @@ class Recorder:
         self._request_path = host_directory / "requests" / f"{tower_id}.bin"
         self._decision_path = host_directory / "decisions" / f"{tower_id}.bin"
         self._sample_path = host_directory / "samples" / f"{tower_id}.jsonl"
+        self._shed_path = host_directory / "samples" / f"{tower_id}.shed.bin"
         self._pool = pool
         self._appender = appender
         self._progress = progress
@@ -91,10 +95,14 @@ class Recorder:
         for field in ("generation", "reason", "action", "tower_confidence"):
             records[field] = decisions[field]
         records["reason"][decisions["flags"] & DecisionFlag.REDUCED_PRECISION.value > 0] = REASON_REDUCED_PRECISION
+        records["reason"][decisions["flags"] & DecisionFlag.FALLBACK_MODEL.value > 0] = REASON_FALLBACK_MODEL
         error_sources = np.where(decisions["error"] == ErrorCode.NOT_READY.value, SOURCE_NOT_READY, SOURCE_ERROR)
+        error_sources[decisions["error"] == ErrorCode.OVERLOADED.value] = SOURCE_OVERLOADED
         records["source"] = sources = np.where(is_decided, decisions["source"], error_sources)
         records["label_probability"][is_decided] = decisions["probabilities"][is_decided, labels[is_decided]]
         self._appender.append_bytes(self._decision_path, records.tobytes())
+        if len(shed_indices := pool_indices[mark_shed_rows(records)]):
+            self._appender.append_bytes(self._shed_path, self._pool.requests["features"][shed_indices].tobytes())
 
         samples = [
             SampledDecision(

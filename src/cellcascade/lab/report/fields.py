@@ -183,6 +183,8 @@ class Report(msgspec.Struct, kw_only=True):
     """The `deadline` violations in which a fallback arrived after 60 ms."""
     reduced_precision_count: int
     """On-time escalations whose features travelled with reduced precision."""
+    shed_count: int
+    """Rows that got the fallback model's answer or the `overloaded` error."""
     fallback_counts: dict[str, int]
     local_p999_ms: float | None
     """Of all confident rows, including those that the tower marked as `local_deadline` fallbacks."""

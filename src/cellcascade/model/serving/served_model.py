@@ -7,6 +7,7 @@ import numpy as np
 from cellcascade.model.format.row_encoding import RowCodec
 from cellcascade.model.format.rows import MAX_FEATURE_MAGNITUDE, has_bounded_norm
 from cellcascade.model.onnx.session import OnnxRuntime
+from cellcascade.model.serving.fallback import FallbackModel
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import mark_defined_rows
 from cellcascade.model.serving.runtime import Runtime, load_runtime
@@ -34,6 +35,8 @@ class ServedModel:
         self.schema = model.resolve_schema(feature_count)
         self.row_codec = RowCodec(gates, feature_count)
         self.gate = ConfidenceGate(self.heads, gates, self.schema)
+        self.fallback = FallbackModel(self.heads, (), self.schema)
+        """It answers no decision type, except on a tower. Only the core has verified that it belongs to `model`."""
         self._logit_count = model.spec.logit_count
         self._runtime = runtime or load_runtime(model, for_hub)
         if runtime is None:

@@ -14,6 +14,7 @@ from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, Gate, LabelledRows, Model, ModelPair
 from cellcascade.model.training.class_weights import compute_losses
 from cellcascade.model.training.columns import compute_input_scaling, mark_narrow_columns
+from cellcascade.model.training.distillation import attach_fallback_models
 from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS, compare_losses
 from cellcascade.model.training.precision import fit_row_encodings
 from cellcascade.model.training.row_filter import mark_answered_rows
@@ -53,7 +54,7 @@ def calibrate_gates(
 
     With fewer than MIN_CALIBRATION_ROWS rows, a previous gate keeps its temperatures and selection. A decision type
     with neither rows nor a previous gate never escalates. Raise InputError if both models answer fewer than
-    `min_row_count` rows of a decision type that has rows.
+    `min_row_count` rows of a decision type that has rows. Without `previous_gates`, the gates get fallback models.
     """
     fitters, gates = (
         _create_fitters(tower, hub, rows, np.ones(len(rows), np.float32) if weights is None else weights),
@@ -74,7 +75,8 @@ def calibrate_gates(
             if increases := fitter.estimate_loss_increases(gate):
                 gate = replace(gate, hub_weight=min(increases, key=increases.__getitem__))
         gates.append(gate)
-    return fit_row_encodings(ModelPair(tower, hub, tuple(gates)), rows)
+    pair = ModelPair(tower, hub, fit_row_encodings(ModelPair(tower, hub, tuple(gates)), rows))
+    return pair.gates if previous_gates else attach_fallback_models(pair, rows).gates
 
 
 def limit_hub_weights(pair: ModelPair, rows: LabelledRows, weights: Floats) -> tuple[Gate, ...]:

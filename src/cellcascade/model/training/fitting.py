@@ -51,7 +51,7 @@ def fit_mlp(
     penalty_scale = math.sqrt(_REFERENCE_ROW_COUNT / len(rows))
     weight_decay = (_HUB_WEIGHT_DECAY if for_hub else _WEIGHT_DECAY) * penalty_scale
     l1_penalties = {trainable_names[0]: _L1_PENALTY * penalty_scale}
-    optimizer = _AdamW(tensors, step_count, weight_decay, l1_penalties)
+    optimizer = AdamW(tensors, step_count, weight_decay, l1_penalties)
 
     def iterate_batches() -> Iterator[LabelledRows]:
         for batch in draw_batches(rows, _BATCH_ROWS, step_count, seed):
@@ -74,12 +74,19 @@ def _initialize_hinges(weight: Floats, bias: Floats, features: Floats) -> None:
         weight[column, units], bias[units] = slopes, -slopes * knots
 
 
-class _AdamW:
+class AdamW:
     """Updates `tensors` in place. The learning rate rises during a short warmup and then falls linearly to zero."""
 
     def __init__(
-        self, tensors: dict[str, Floats], step_count: int, weight_decay: float, l1_penalties: dict[str, float]
+        self,
+        tensors: dict[str, Floats],
+        step_count: int,
+        weight_decay: float,
+        l1_penalties: dict[str, float],
+        learning_rate: float = _MAX_LEARNING_RATE,
     ) -> None:
+        """A layer with many inputs gets a fraction of `learning_rate`."""
+        self._rate_factor = learning_rate / _MAX_LEARNING_RATE
         self.step = 0
         self._tensors = tensors
         self._step_count = step_count
@@ -90,7 +97,7 @@ class _AdamW:
     def apply_gradient(self, layer_name: str, inputs: Floats, output_gradient: Floats) -> Iterator[None]:
         progress = self.step / (self._step_count + 1)
         rate = min(_MAX_LEARNING_RATE, _LEARNING_RATE_TIMES_INPUT_COUNT / inputs.shape[1])
-        rate *= min(progress / _WARMUP_SHARE, 1 - progress)
+        rate *= self._rate_factor * min(progress / _WARMUP_SHARE, 1 - progress)
         self._tensors[f"{layer_name}.weight"] *= 1 - rate * self._weight_decay
         self._update_tensor(f"{layer_name}.weight", inputs.T @ output_gradient, rate)
         self._update_tensor(f"{layer_name}.bias", output_gradient.sum(axis=0), rate)

@@ -242,6 +242,7 @@ def _list_outputs(
         "local_action": [row[6] for row in local_rows],
         "local_probabilities": [value for row in local_rows for value in row[9 : 9 + len(class_names)]],
         "request_id": request_ids,
+        "is_fallback_model": [value == DecisionFlag.FALLBACK_MODEL for value in flags],
     }
 
 

@@ -36,6 +36,7 @@ _OUTPUT_DATATYPES = {
     "local_action": "UINT8",
     "local_probabilities": "FP32",
     "request_id": "UINT64",
+    "is_fallback_model": "BOOL",
 }
 _STRUCT_CODES = {"FP32": "f", "UINT64": "Q", "UINT8": "B", "BOOL": "?"}
 _NULL = msgspec.Raw(b"null")

@@ -113,7 +113,7 @@ class DecisionService:
         if self.active is None:
             return ErrorCode.NOT_READY.format_message(0)
         if self._decider.queued_row_count >= MAX_QUEUED_ROWS:
-            return ErrorCode.OVERLOADED.format_message(0)
+            return "the tower's request queue is full"
         failures = self._decider.health.describe_failures(self._get_time_ns())
         return next((text for key, text in failures.items() if decision_type in (None, key)), None)
 

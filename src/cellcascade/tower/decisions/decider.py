@@ -63,7 +63,7 @@ class Decider:
         self._get_time_ns = get_time_ns
         self._on_missing_issue_time = on_missing_issue_time
         self.queue = RequestQueue()
-        self._shedder = Shedder(metrics, account, self.reject_requests)
+        self._shedder = Shedder(metrics, history, account, self.reject_requests)
         with np.errstate(invalid="ignore"):  # Entering it for each batch would add 1.4% to the tower's CPU time.
             self._run_without_warnings = contextvars.copy_context().run
 
@@ -79,7 +79,7 @@ class Decider:
             code = ErrorCode.WRONG_FEATURE_COUNT
         else:
             if self.queue.row_count >= MAX_QUEUED_ROWS:
-                self._shedder.shed_rows([(model, sink, arrival, requests)])
+                self._shedder.shed_rows([(model, sink, arrival, requests)], model)
             elif requests:
                 self.queue.add_chunk((model, sink, arrival, requests))
             return
@@ -98,7 +98,7 @@ class Decider:
     def decide_batch(self, uncertain_rows: list[UncertainRow]) -> None:
         """Shed the excess rows, answer the next with one model call, and append those to escalate to the argument."""
         if shed_chunks := self.queue.start_step(self._get_time_ns()):
-            self._shedder.shed_rows(shed_chunks)
+            self._shedder.shed_rows(shed_chunks, self.active)
         self._answer_batch(self.queue.take_batch(), uncertain_rows)
         self.queue.finish_step(self._get_time_ns())
 

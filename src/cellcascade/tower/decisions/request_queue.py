@@ -60,7 +60,7 @@ class RequestQueue:
 
     def has_backlog(self, sink: DecisionSink) -> bool:
         """Return whether the caller's queued rows reach _MAX_CALLER_ROWS."""
-        return self.row_count >= _MAX_CALLER_ROWS <= _count_rows(self._chunks_by_caller.get(sink, ()))
+        return self.row_count >= _MAX_CALLER_ROWS <= count_rows(self._chunks_by_caller.get(sink, ()))
 
     def start_step(self, now_ns: int) -> list[Chunk]:
         """Remove and return the oldest rows that exceed the time limit. At least one row remains."""
@@ -77,14 +77,15 @@ class RequestQueue:
         if (excess_count := self.row_count - (max_row_count := int(step_count * self._batch_row_limit))) <= 0:
             return []
         fair_count = max_row_count // len(callers)
-        chunks = [chunk for chunks in callers.values() if _count_rows(chunks) > fair_count for chunk in chunks]
+        chunks = [chunk for chunks in callers.values() if count_rows(chunks) > fair_count for chunk in chunks]
         chunks.sort(key=_get_chunk_time_ns)
-        shed_chunks = [chunk for chunk in self._remove_requests(chunks, excess_count) if chunk[3]]
+        remove_rows = _remove_first_rows if chunks[0][0].fallback.decision_types else self._remove_requests
+        shed_chunks = [chunk for chunk in remove_rows(chunks, excess_count) if chunk[3]]
         for sink in {chunk[1] for chunk in shed_chunks}:
             callers[sink] = deque(chunk for chunk in callers[sink] if chunk[3])
             if not callers[sink]:
                 self._remove_caller(sink)
-        self.row_count -= _count_rows(shed_chunks)
+        self.row_count -= count_rows(shed_chunks)
         self._has_shed = bool(shed_chunks)
         return shed_chunks
 
@@ -122,7 +123,7 @@ class RequestQueue:
         _, sink, arrival, requests = batch[-1]
         if sink in callers:
             self._interrupted_caller, self._started_times_ns[sink] = sink, _get_issue_time_ns(requests[-1], arrival)
-        self.row_count -= _count_rows(batch)
+        self.row_count -= count_rows(batch)
         return batch
 
     def record_call(self, row_count: int, call_time_s: float) -> None:
@@ -153,7 +154,15 @@ class RequestQueue:
             requests[:] = compress(requests, map(not_, is_shed))
 
 
-def _count_rows(chunks: Iterable[Chunk]) -> int:
+def _remove_first_rows(chunks: list[Chunk], row_count: int) -> Iterator[Chunk]:
+    for model, sink, arrival, requests in chunks:
+        yield model, sink, arrival, (removed := requests[:row_count])
+        del requests[:row_count]
+        if not (row_count := row_count - len(removed)):
+            return
+
+
+def count_rows(chunks: Iterable[Chunk]) -> int:
     return sum([len(chunk[3]) for chunk in chunks])
 
 

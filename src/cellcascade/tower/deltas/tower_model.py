@@ -10,6 +10,7 @@ from cellcascade.background.jobs import run_job
 from cellcascade.background.objects import BackgroundObject
 from cellcascade.background.pacing import lower_priority
 from cellcascade.generation.manifest import Manifest
+from cellcascade.model.serving.fallback import FallbackModel
 from cellcascade.model.serving.runtime import needs_quantization, quantize_model
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Gate, Model
@@ -21,6 +22,7 @@ _LOADER_THREAD = ThreadPoolExecutor(1, initializer=lower_priority)
 class TowerModel(ServedModel):
     def __init__(self, generation: int, feature_count: int, gates: Sequence[Gate], model: Model) -> None:
         super().__init__(generation, feature_count, gates, model, for_hub=False)
+        self.fallback = FallbackModel(self.heads, gates, self.schema)
         for array in model.tensors.values():  # Otherwise the event loop takes the page faults of a lookup table.
             array.reshape(-1).view("uint8")[:: mmap.PAGESIZE].sum()
         self.background_copy = BackgroundObject(ServedModel, generation, feature_count, gates, model, for_hub=False)

@@ -33,6 +33,7 @@ const TOWER_COLUMNS = [
   defineReportedColumn("On time", (node) => node.traffic.on_time_share),
   defineRateColumn("Fallbacks", "fallbacks_per_s"),
   defineRateColumn("Miss causes", "misses_per_s"),
+  defineReportedColumn("Shed", (node) => node.traffic.shed_share),
   defineRateColumn("Errors", "errors_per_s"),
   defineReportedColumn("Round trip", (node) => node.round_trip_ms, (value) => `${value} ms`),
   ["Standby hub", (node) => node.standby_hub, (id) => createLink(id), "label"],

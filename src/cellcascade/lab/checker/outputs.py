@@ -67,16 +67,12 @@ def count_shed_escalations(history: History) -> None:
                 history.violations.add_violation("generation_match", message)
                 continue
             parts = np.array_split(features, len(features) // _SHED_BATCH_ROWS + 1)
-            is_low = model.gate.evaluate_tower(np.concatenate(list(map(model.compute_logits, parts))), types, features)[
-                2
-            ]
+            logits = np.concatenate([model.compute_logits(part) for part in parts])
             indices, seconds, is_connected = np.frombuffer(item.occurrences, "<i4").reshape(3, -1)
-            masks = {
-                "low_confidence": is_low[indices],
-                "connected_low_confidence": is_low[indices] & (is_connected > 0),
-            }
+            is_low = model.gate.evaluate_tower(logits, types, features)[2][indices]
+            masks = {"low_confidence": is_low, "connected_low_confidence": is_low & (is_connected > 0)}
             counts = {name: np.bincount(seconds[mask], minlength=second_count) for name, mask in masks.items()}
-            towers[item.tower_id].low_confidence_count += int(is_low[indices].sum())
+            towers[item.tower_id].low_confidence_count += int(is_low.sum())
             for selection in item.selections:
                 add_counts(totals[selection], counts)
         for selection, counts in totals.items():

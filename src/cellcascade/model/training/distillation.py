@@ -67,9 +67,8 @@ def _distill_head(pair: ModelPair, head: Head, gate: Gate, features: Floats) -> 
         return b""
     is_integer = pair.schema.is_integer_column
     features = _add_mixed_rows(features, is_integer)
-    logits = compute_all_logits(pair.tower, features)[
-        :, HeadSoftmax(pair.tower.spec.heads).column_slices[gate.decision_type]
-    ]
+    logit_columns = HeadSoftmax(pair.tower.spec.heads).column_slices[head.decision_type]
+    logits = compute_all_logits(pair.tower, features)[:, logit_columns]
     gaps = logits.max(axis=1, keepdims=True) - logits
     features, gaps = (array[~np.isnan(gaps).any(axis=1)] for array in (features, gaps))
     if len(features) < MIN_DISTILLATION_ROWS:
@@ -79,14 +78,16 @@ def _distill_head(pair: ModelPair, head: Head, gate: Gate, features: Floats) -> 
     columns = np.flatnonzero(~(is_integer | mark_constant_columns(features))[: pair.tower.spec.feature_count])
     if not len(columns):
         return b""
-    scaling = np.array(compute_robust_scaling(features[:, columns]), np.float32) / np.float32([[1], [_SPREAD_COUNT]])
+    offsets, scales = compute_robust_scaling(features[:, columns])
+    scaling = np.array([offsets, scales / _SPREAD_COUNT], np.float32)
     layers = _fit_layers(inputs := scale_inputs(features[:, columns], scaling), targets)
     if len(columns) > _MAX_COLUMN_COUNT:
         importances = np.abs(layers[0][:-1]) @ np.ptp(layers[1][:-1], axis=1) * inputs.std(axis=0)
         kept = np.sort(importances.argsort()[-_MAX_COLUMN_COUNT:])
         columns, scaling, layers = columns[kept], scaling[:, kept], _fit_layers(inputs[:, kept], targets)
     arrays = scaling.astype("<f4").tobytes(), *(layer.astype("<f2").tobytes() for layer in layers)
-    data = msgspec.msgpack.encode(FallbackHead(_compute_teacher_hash(pair.tower, gate), columns.tolist(), *arrays))
+    teacher_hash = _compute_teacher_hash(pair.tower, gate)
+    data = msgspec.msgpack.encode(FallbackHead(teacher_hash, tuple(columns.tolist()), *arrays))
     model = FallbackModel([head], [replace(gate, fallback=data)], pair.schema)
     _, confidence, actions = model.answer_rows(np.full(len(features), head.decision_type, np.uint8), features)
     is_safe = np.isfinite(confidence).all() and gaps[np.arange(len(gaps)), actions].max() < _MIN_MASKED_LOGIT_GAP

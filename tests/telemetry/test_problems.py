@@ -20,6 +20,18 @@ def test_protocol_errors_of_clients_count_as_failed_requests():
     assert "Failed requests: hub-0 (100.0%, protocol)" in [problem.text for problem in problems]
 
 
+def test_shed_rows_are_a_problem_and_refused_ones_count_as_misses():
+    counters = {"decisions_total": 1000, "low_confidence_total": 50, "escalated_total": 50}
+    counters |= {"client_errors_total:overloaded": 250, "shed_rows_total": 250}
+    reports = {"hub-0-a": build_report(2, {}), "tower-0-0": build_report(2, counters)}
+    states = {key: NodeState(encode(report), encode(build_report(1, {}))) for key, report in reports.items()}
+
+    summary = FleetSummarizer(build_fleet(), states, {}).summarize_fleet()
+
+    assert "Overloaded towers: hub-0 (20.0% of rows shed)" in [problem.text for problem in list_problems(None, summary)]
+    assert math.isclose(summary.towers.traffic.on_time_share, 0.8)
+
+
 def test_figures_of_a_hub_in_an_outage_and_of_unread_state_are_unknown():
     summary = FleetSummarizer(build_fleet(), {}, {}).summarize_fleet()
 

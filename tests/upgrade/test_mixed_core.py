@@ -12,7 +12,7 @@ from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.telemetry import reporting
-from tests.core.support import wait_until
+from tests.core.support import build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
 
@@ -87,3 +87,19 @@ async def test_an_earlier_hub_machine_delays_the_fleet_format_but_no_command(cor
     await asyncio.sleep(30)
     assert (await core.get_release()).fleet_format == FLEET_FORMAT
     assert "upgrade_incomplete" not in core.nodes["east"].context.conditions
+
+
+@run_on_core()
+async def test_generations_have_no_fallback_model_while_a_node_would_leave_it_out_of_the_hash(core, monkeypatch):
+    await downgrade_nodes(core, monkeypatch)
+    replica = core.services[await core.get_leader_id()].replica
+    monkeypatch.setattr("cellcascade.core.format_gate.FormatGate._raise_fleet_format", lambda *_: asyncio.sleep(0))
+    base = await replica.read_snapshot()
+    await replica.commit_state(base, base.state.update_release(fleet_format=1))
+
+    await core.client.publish_models(build_pair(1), skip_canary=True)
+    await core.client.roll_back(1)
+
+    manifests = core.get_snapshot().manifests
+    assert build_pair(1).gates[0].fallback and not manifests[2].gates[0].fallback
+    assert manifests[3].content_hash == manifests[1].content_hash

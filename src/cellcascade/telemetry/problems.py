@@ -122,7 +122,7 @@ def _list_hub_problems(hub: HubSummary) -> Iterator[tuple[Problem, str]]:
             yield Problem("warning", text, f"standby_{state}"), f"{hub.id} ({count:,} of {towers.tower_count:,})"
     if traffic.on_time_share is not None and traffic.on_time_share < MIN_ON_TIME_SHARE:
         rates = traffic.misses_per_s or traffic.fallbacks_per_s
-        reason = max(rates, key=rates.__getitem__)
+        reason = max(rates, key=rates.__getitem__, default="overloaded")
         yield Problem("critical", "Late escalations"), f"{hub.id} ({traffic.on_time_share:.1%} on time, {reason})"
     if traffic.error_share > MAX_ERROR_SHARE:
         code = max(traffic.errors_per_s, key=traffic.errors_per_s.__getitem__)

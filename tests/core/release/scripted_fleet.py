@@ -32,6 +32,7 @@ class Behavior:
     miss_cause: str = "other"
     has_valid_rows: bool = True
     overflow_share: float = 0.0
+    shed_share: float = 0.0
 
 
 class ScriptedFleet:
@@ -89,6 +90,7 @@ class ScriptedFleet:
                 | {f"client_errors_total:{behavior.error}": error_count, "escalated_total": low_count - fallback_count}
                 | {f"fallbacks_total:{behavior.fallback}": fallback_count, "outcomes": request_count // 4}
                 | {"overflow_rows_total": round(behavior.overflow_share * (low_count - fallback_count))}
+                | {"shed_rows_total": round(behavior.shed_share * request_count)}
                 | {f"escalation_misses_total:{behavior.miss_cause}": fallback_count}
                 | {"model_failures_total": error_count * (behavior.error == "non_finite" and behavior.has_valid_rows)}
                 | {"loss": self._random.gamma(request_count // 4 * behavior.log_loss)}

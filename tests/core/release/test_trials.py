@@ -98,6 +98,7 @@ async def test_import_passes_every_stage_and_a_learned_generation_skips_the_hub_
             "unknown_decision_type",
         ),
         ({}, Behavior(log_loss=1.5), FAST_LOAD, "log loss"),
+        ({}, Behavior(shed_share=0.08), FAST_LOAD, "share of shed rows"),
         ({}, Behavior(fallback="hub_error", fallback_share=1), FAST_LOAD, "missed escalations"),
         ({}, Behavior(fallback="hub_overloaded", fallback_share=0.4), SLOWER_LOAD, "missed escalations"),
         ({}, Behavior(fallback_share=1), FAST_LOAD, "unanswered escalations"),

@@ -26,6 +26,7 @@ from cellcascade.lab.history import (
     HostInfo,
     RunInfo,
     SampledDecision,
+    mark_shed_rows,
 )
 from cellcascade.lab.scenario.expectation import EXPECTATIONS_NAME, ResolvedExpectation
 from cellcascade.model.format.tensors import collect_blobs, compute_spec_ref
@@ -138,6 +139,9 @@ class SyntheticHistory:
             "faults.jsonl": encode_lines(self.faults),
             "observations.jsonl": encode_lines(observations),
             "samples/tower.jsonl": encode_lines(samples),
+            "samples/tower.shed.bin": self.rows.features[
+                self.decisions["row_index"][mark_shed_rows(self.decisions)]
+            ].tobytes(),
             "requests/tower.bin": self.requests.tobytes(),
             "decisions/tower.bin": self.decisions.tobytes(),
         }

@@ -20,7 +20,9 @@ from cellcascade.client import (
 from cellcascade.link.datagram.schedule import Schedule
 from cellcascade.model.format.rows import check_rows
 from cellcascade.node.process import run_components
+from cellcascade.telemetry.endpoints import HttpEndpoints
 from cellcascade.telemetry.escalations import EscalationAccount
+from cellcascade.tower.api.inference_api import InferenceApi
 from cellcascade.tower.api.service import DecisionService
 from tests.cascade import (
     MemoryLink,
@@ -28,6 +30,7 @@ from tests.cascade import (
     create_manifest,
     create_pair,
 )
+from tests.telemetry import support
 
 
 class TowerUnderTest:
@@ -98,3 +101,13 @@ def request_decisions(request, tower, client):
             yield lambda *arguments: asyncio.to_thread(blocking_client.request_decisions, *arguments)
         else:
             yield client.request_decisions
+
+
+@pytest.fixture
+async def address(tower):
+    port = support.find_free_port()
+    context = support.create_context(support.build_fleet(http_port=port), "tower-0-0")
+    routes, read_clock = InferenceApi(tower.context, tower.service).list_routes(), tower.service.arrival_clock
+    endpoints = HttpEndpoints(context, routes, get_time_ns=lambda: tower.now_ns, read_clock=read_clock)
+    async with support.run_listener(endpoints, port):
+        yield f"127.0.0.1:{port}"

@@ -19,11 +19,10 @@ import pytest
 from cellcascade.telemetry import sliced_reader
 from cellcascade.tower.api import inference_api, peer_access
 from tests.cascade import draw_features
-from tests.tower.decisions.test_schemas import address  # noqa: F401
 
 
 @pytest.fixture
-def post_rows(address):  # noqa: F811
+def post_rows(address):
     async def post_request(features, endpoint="infer", **arguments):
         inputs = [{"name": "features", "datatype": "FP32", "shape": features.shape, "data": features.tolist()}]
         inputs += [{"name": "labels", "datatype": "UINT8", "shape": [1], "data": [0]}] * (endpoint == "outcomes")
@@ -46,7 +45,7 @@ async def test_stall_after_reading_the_receive_age_makes_the_answer_a_fallback(t
     assert outputs["fallback_reason"] == ["local_deadline"]
 
 
-async def test_age_counts_from_the_first_part_of_each_request(tower, address, monkeypatch):  # noqa: F811
+async def test_age_counts_from_the_first_part_of_each_request(tower, address, monkeypatch):
     """A body that exceeds the receive window arrives in parts, the last of them after a stall of the tower."""
 
     async def send_request(path, stall_ms=0):
@@ -206,7 +205,7 @@ async def test_label_is_true_at_the_write_and_a_later_stall_changes_no_answer(
     assert outputs["probabilities"] == outputs["local_probabilities"] == expected["probabilities"]
 
 
-async def test_pipelined_request_does_not_hide_the_age_of_its_predecessor(tower, address, monkeypatch):  # noqa: F811
+async def test_pipelined_request_does_not_hide_the_age_of_its_predecessor(tower, address, monkeypatch):
     def unpack_receive_age(_):
         return ((tower.now_ns - last_sent_ns) // 10**6,)
 

@@ -10,7 +10,6 @@ import pytest
 
 from cellcascade.telemetry import sliced_reader
 from tests.cascade import draw_features
-from tests.tower.decisions.test_schemas import address  # noqa: F401
 from tests.waiting import wait_until
 
 
@@ -23,7 +22,7 @@ def encode_request(size_bytes=1000):
 
 
 @pytest.fixture
-async def connection(tower, address, monkeypatch):  # noqa: F811
+async def connection(tower, address, monkeypatch):
     async def read_sources(response_count):
         sources = []
         for _ in range(response_count):

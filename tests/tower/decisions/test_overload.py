@@ -22,27 +22,16 @@ from cellcascade.tower.decisions.decider import Decider
 from cellcascade.tower.decisions.history import DecisionHistory
 from cellcascade.tower.decisions.model_health import ModelHealth
 from cellcascade.tower.decisions.recent_rows import RecentRows
-from tests.cascade import FEATURE_COUNT, create_context, draw_features, load_served_model
+from cellcascade.tower.deltas.tower_model import TowerModel
+from tests.cascade import FEATURE_COUNT, create_context, create_pair, draw_features, load_served_model
+from tests.tower.decisions.slow_model import CAPACITY_ROWS_PER_S, create_distilled_pair, slow_down_model
 from tests.waiting import wait_until
 
-CALL_NS, ROW_NS = 1_800_000, 100_000
-CAPACITY_ROWS_PER_S = 32 / ((CALL_NS + 32 * ROW_NS) / 1e9)
 RESULT_DTYPE = [("issued_s", "f8"), ("latency_ms", "f8"), ("is_shed", "?"), ("is_low", "?"), ("caller", "i8")]
 
 
-def slow_down_model(clock, model, call_ns=CALL_NS, row_ns=ROW_NS, on_call=lambda: None):
-    compute_logits = model.compute_logits
-
-    def compute_slowly(features):
-        clock.now_ns += call_ns + row_ns * len(features)
-        on_call()
-        return compute_logits(features)
-
-    model.compute_logits = compute_slowly
-
-
 def mark_shed_records(records):
-    return records["error"] == ErrorCode.OVERLOADED
+    return (records["error"] == ErrorCode.OVERLOADED) | (records["flags"] == DecisionFlag.FALLBACK_MODEL)
 
 
 def draw_requests(rows_per_s, start_s, end_s, row_count=1, caller=0):
@@ -55,12 +44,13 @@ def draw_requests(rows_per_s, start_s, end_s, row_count=1, caller=0):
 class SimulatedTower:
     """A Decider that reads all arrived requests before each model call."""
 
-    def __init__(self, **costs):
+    def __init__(self, has_fallback=False, **costs):
         self.now_ns = 0
         self.metrics, self.account = defaultdict(float), EscalationAccount()
         history = DecisionHistory(create_context())
         self._decider = Decider(self.metrics, RecentRows(), history, lambda: self.now_ns, lambda: None, self.account)
-        self._decider.active = model = load_served_model(1, for_hub=False)
+        pair = create_distilled_pair() if has_fallback else create_pair(1)
+        self._decider.active = model = TowerModel(1, FEATURE_COUNT, pair.gates, pair.tower)
         self._decider.health = ModelHealth(model)
         self._decider.queue.max_standing_time_s = 0.010
         slow_down_model(self, model, **costs)
@@ -95,12 +85,13 @@ class SimulatedTower:
             self._decider.decide_batch([])
 
 
+@pytest.mark.parametrize("has_fallback", [False, True])
 @pytest.mark.parametrize("load_ratio", [1.2, 2, 5])
 @pytest.mark.parametrize(
     ("row_count", "caller"), [(1, 0), (1, None), (50, 0), (50, None)], ids=["native", "http", "batches", "http_batches"]
 )
-def test_overload_costs_only_the_excess_rows(load_ratio, row_count, caller):
-    tower = SimulatedTower()
+def test_overload_costs_only_the_excess_rows(load_ratio, row_count, caller, has_fallback):
+    tower = SimulatedTower(has_fallback)
     overload = draw_requests(load_ratio * CAPACITY_ROWS_PER_S, 1, 2, row_count, caller)
     rows = tower.serve_requests(overload + draw_requests(2000, 2, 2.5))
     during, after = rows[rows["issued_s"] < 2], rows[rows["issued_s"] > 2.05]
@@ -110,15 +101,17 @@ def test_overload_costs_only_the_excess_rows(load_ratio, row_count, caller):
     assert np.quantile(standing["latency_ms"], 0.9) < (19 if row_count == 1 else 30)
     assert not after["is_shed"].any() and after["latency_ms"].max() < 19
     assert tower.metrics["shed_rows_total"] == rows["is_shed"].sum()
+    assert tower.metrics["decisions_total"] == (len(rows) if has_fallback else (~rows["is_shed"]).sum())
 
 
 def test_load_below_the_capacity_sheds_nothing():
     assert not SimulatedTower().serve_requests(draw_requests(0.85 * CAPACITY_ROWS_PER_S, 1, 3))["is_shed"].any()
 
 
-def test_bursts_that_fit_the_deadline_are_computed_also_after_an_overload():
+@pytest.mark.parametrize("has_fallback", [False, True])
+def test_bursts_that_fit_the_deadline_are_computed_also_after_an_overload(has_fallback):
     bursts = [(1.6 + index / 10, 200, 0) for index in range(5)]
-    rows = SimulatedTower().serve_requests(draw_requests(2 * CAPACITY_ROWS_PER_S, 1, 1.5) + bursts)
+    rows = SimulatedTower(has_fallback).serve_requests(draw_requests(2 * CAPACITY_ROWS_PER_S, 1, 1.5) + bursts)
     assert not rows["is_shed"][rows["issued_s"] > 1.55].any()
 
 
@@ -133,9 +126,10 @@ def test_slow_model_is_on_time_soon_after_a_stall():
     assert not later["is_shed"].any() and later["latency_ms"].max() < 45
 
 
-def test_light_caller_loses_no_row_to_a_heavy_one():
+@pytest.mark.parametrize("has_fallback", [False, True])
+def test_light_caller_loses_no_row_to_a_heavy_one(has_fallback):
     requests = draw_requests(3 * CAPACITY_ROWS_PER_S, 1, 2) + draw_requests(500, 1, 2, caller=1)
-    rows = SimulatedTower().serve_requests(requests)
+    rows = SimulatedTower(has_fallback).serve_requests(requests)
     light = rows[rows["caller"] == 1]
     assert not light["is_shed"].any() and light["latency_ms"].max() < 19
 
@@ -146,13 +140,16 @@ def test_request_is_refused_whole_or_not_at_all(caller):
     assert set(rows["is_shed"].reshape(-1, 100).sum(axis=1)) == {0, 100}
 
 
-def test_shed_rows_that_would_have_escalated_count_as_misses():
-    tower = SimulatedTower()
+@pytest.mark.parametrize("has_fallback", [False, True])
+def test_shed_rows_that_would_have_escalated_count_as_misses(has_fallback):
+    tower = SimulatedTower(has_fallback)
     rows = tower.serve_requests(draw_requests(2 * CAPACITY_ROWS_PER_S, 1, 3))
     model, features = load_served_model(1, for_hub=False), draw_features(len(rows))
     _, _, is_low = model.gate.evaluate_tower(model.compute_logits(features), np.zeros(len(rows), np.uint8), features)
     expected = (is_low & rows["is_shed"]).sum()
     assert expected > 1000 and tower.account.miss_counts[MissCause.TOWER_STALL] == pytest.approx(expected, rel=0.1)
+    share = tower.metrics["low_confidence_total"] / tower.metrics["decisions_total"]
+    assert share == pytest.approx(is_low.mean(), rel=0.1)
 
 
 async def test_rows_do_not_wait_in_the_socket_buffer(tower):

@@ -14,10 +14,7 @@ from cellcascade.model.format.tensors import attach_schema
 from cellcascade.model.schema import InputSpec, OutputSpec, Schema
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import Gate, Head
-from cellcascade.telemetry.endpoints import HttpEndpoints
-from cellcascade.tower.api.inference_api import InferenceApi
 from tests.cascade import compute_expected, create_pair, draw_features
-from tests.telemetry.support import build_fleet, create_context, find_free_port, run_listener
 
 OLD_CLASSES, NEW_CLASSES = OutputSpec("handoff", ("stay", "move")), OutputSpec("handoff", ("stay", "move", "dual"))
 NARROW = Schema((InputSpec("features", "float32", (2,)),), (OLD_CLASSES,))
@@ -39,16 +36,6 @@ async def activate_schema(tower, generation, schema):
     rows, compute_logits = [], tower.service.active.compute_logits
     tower.service.active.compute_logits = lambda features: rows.extend(features.tolist()) or compute_logits(features)
     return rows
-
-
-@pytest.fixture
-async def address(tower):
-    port = find_free_port()
-    context = create_context(build_fleet(http_port=port), "tower-0-0")
-    routes, read_clock = InferenceApi(tower.context, tower.service).list_routes(), tower.service.arrival_clock
-    endpoints = HttpEndpoints(context, routes, get_time_ns=lambda: tower.now_ns, read_clock=read_clock)
-    async with run_listener(endpoints, port):
-        yield f"127.0.0.1:{port}"
 
 
 @pytest.mark.parametrize("new_schema", [WIDE, EXTENDED])

@@ -28,6 +28,12 @@ def test_migrate_gives_the_core_unit_a_writable_archive_outside_its_data(tmp_pat
     assert "archive" not in (directory / "systemd/cellcascade-tower@.service").read_text().lower()
 
 
+def test_tower_unit_outweighs_other_units_and_raises_no_background_work():
+    lines = render_units(build_fleet())["cellcascade-tower@.service"].splitlines()
+    assert {"CPUWeight=10000", "Slice=system.slice", "LimitNICE=-10"} <= set(lines)
+    assert not any(line.startswith("Nice=") for line in lines)
+
+
 def test_hub_unit_creates_the_gpu_device_files_as_root_only_where_the_driver_is_installed(tmp_path):
     unit = render_units(build_fleet())["cellcascade-hub@.service"].replace("\\\n", "")
     (command,) = re.findall(r"^ExecStartPre=-\+(.*)", unit, re.MULTILINE)

@@ -32,7 +32,7 @@ UMask=0007
 CPUQuota={cpu_percent}%
 # An exhausted quota stalls the process until the period ends. The default of 100 ms exceeds the deadlines.
 CPUQuotaPeriodSec=10ms
-# Hub workers raise their priority above that of the control process.
+# Hub workers and the event loop of a tower raise their priority above that of background work.
 LimitNICE=-10
 NoNewPrivileges=yes
 PrivateTmp=yes
@@ -50,6 +50,13 @@ ARCHIVE_SETTINGS = f"""\
 # outlives a reset of the node. A witness writes nothing to it.
 StateDirectory={ARCHIVE_DIRECTORY.removeprefix("/var/lib/")}
 Environment=ARCHIVE_OPTION=--archive={ARCHIVE_DIRECTORY}/%i
+"""
+
+TOWER_WEIGHT_SETTINGS = """\
+# Between units, the weight decides and the niceness does not. CPUQuota still limits the tower to one core.
+CPUWeight=10000
+# By default, the instances of a template have a slice of their own, in which the weight would have no competitor.
+Slice=system.slice
 """
 
 GPU_SETTINGS = """\
@@ -79,7 +86,9 @@ def render_units(fleet: Fleet) -> dict[str, str]:
             role=role,
             cpu_percent=100 * cpu_count,
             archive_option=" $ARCHIVE_OPTION" if role is Role.CORE else "",
-            role_settings={Role.CORE: ARCHIVE_SETTINGS, Role.HUB: GPU_SETTINGS}.get(role, ""),
+            role_settings={Role.CORE: ARCHIVE_SETTINGS, Role.HUB: GPU_SETTINGS, Role.TOWER: TOWER_WEIGHT_SETTINGS}[
+                role
+            ],
         )
         for role, cpu_count in cpu_counts.items()
     }

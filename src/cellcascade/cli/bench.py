@@ -38,10 +38,11 @@ def run_hub_benchmark(
 
 @bench_app.command("tower")
 def run_tower_benchmark(as_json: JsonOption = False) -> None:
-    """Measure a tower at 2,000 decisions/s, with a small model and with a dense 40 MB model."""
+    """Measure a tower at 2,000 decisions/s, with a small model, with a dense 40 MB model, and through HTTP."""
     from cellcascade.lab.bench.tower import measure_tower
 
     result = measure_tower()
     small, full_size = msgspec.structs.asdict(result.small), msgspec.structs.asdict(result.full_size)
     rows = [{"figure": name, "small": small[name], "full_size": full_size[name]} for name in small]
-    print_result(as_json, result, format_table(rows))
+    http = format_fields({"http_cpu_cores": result.http_cpu_cores} | msgspec.structs.asdict(result.http))
+    print_result(as_json, result, f"{format_table(rows)}\n\n{http}")

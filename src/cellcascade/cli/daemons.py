@@ -27,6 +27,7 @@ from cellcascade.node.context import NodeContext
 from cellcascade.node.deployment_marker import claim_directory
 from cellcascade.node.limits import count_cores
 from cellcascade.node.log import EventLog
+from cellcascade.node.priority import raise_priority
 from cellcascade.node.process import (
     FleetFile,
     disable_huge_pages,
@@ -63,6 +64,8 @@ def run_daemon(role_name: str, description: str, arguments: list[str]) -> None:
     # Once threads exist, each growth of the descriptor table blocks the process for an RCU grace period.
     os.close(fcntl.fcntl(2, fcntl.F_DUPFD, min(descriptor_limit, 4096) - 1))
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
+    if role == Role.TOWER:
+        nodes[0][0].metrics["event_loop_niceness"] = raise_priority()
     try:
         uvloop.run(_run_nodes(role, nodes, run_node, fleet_file))
     except ExceptionGroup as group:

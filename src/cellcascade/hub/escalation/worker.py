@@ -45,12 +45,11 @@ from cellcascade.hub.escalation.worker_messages import (
 from cellcascade.model.gpu.device import open_gpu_device
 from cellcascade.model.spec import Floats
 from cellcascade.node.limits import count_cores
+from cellcascade.node.priority import raise_priority
 from cellcascade.node.process import trim_heap
 from cellcascade.protocol.client import ESCALATED_DEADLINE_NS
 
 _THREAD_SWITCH_INTERVAL_S = 0.0002
-_NICENESS_INCREMENT = -10
-"""Gives escalations precedence over the control process and over model loading when CPU time is short."""
 _MAX_ITERATION_S = 1.0
 
 
@@ -100,8 +99,7 @@ class Worker:
             self._handle_command(decoder.decode(commands.read(SIZE_PREFIX.unpack(prefix)[0])))
 
     def serve_requests(self) -> None:
-        with contextlib.suppress(PermissionError):
-            os.nice(_NICENESS_INCREMENT)  # On Linux, this applies to the calling thread only.
+        raise_priority()  # Over the control process and over model loading.
         self.has_sessions.wait()  # The socket may already hold requests.
         self.loop.serve_forever()
 

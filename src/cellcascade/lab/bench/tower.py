@@ -1,13 +1,19 @@
 """The tower benchmark: lab runs of one tower at its peak rate, while it escalates, trains, patches and activates."""
 
 import contextlib
+import os
 import sys
 import tempfile
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 import numpy as np
+import uvloop
 
+from cellcascade.config.fleet import load_fleet
+from cellcascade.lab.bench.http_load import HttpLoad, send_http_load
 from cellcascade.lab.checker.run import check_run
 from cellcascade.lab.history import DECISION_DTYPE, REQUEST_DTYPE, ResourceSample
 from cellcascade.lab.runner import run_scenario
@@ -24,6 +30,9 @@ FULL_SIZE_OVERRIDES = (
     "fleet.learning.recent_sample_rows=2048",
     "fleet.release.generation_period_s=20",
 )
+HTTP_OVERRIDES = ("topology.tower_http=true", "load.decisions_per_s=0")
+"""The lab's client then sends only outcomes."""
+HTTP_DECISIONS_PER_S = 2000
 
 
 class TowerRun(msgspec.Struct):
@@ -43,7 +52,11 @@ class TowerRun(msgspec.Struct):
 
 class TowerResult(msgspec.Struct):
     cpu_cores: float
+    full_size_cpu_cores: float
+    http_cpu_cores: float
+    """With the small model, while each decision is one HTTP request."""
     full_size_p999_ms: float
+    http: HttpLoad
     small: TowerRun
     full_size: TowerRun
     """A dense 40 MB ONNX model that trains all its layers, under a quota of one core."""
@@ -51,7 +64,34 @@ class TowerResult(msgspec.Struct):
 
 def measure_tower() -> TowerResult:
     small, full_size = measure_run(()), measure_run(FULL_SIZE_OVERRIDES)
-    return TowerResult(small.cpu_cores, full_size.local_p999_ms, small, full_size)
+    http_cpu_cores, http = measure_http_run()
+    cpu_cores = small.cpu_cores, full_size.cpu_cores, http_cpu_cores
+    return TowerResult(*cpu_cores, full_size.local_p999_ms, http, small, full_size)
+
+
+def measure_http_run() -> tuple[float, HttpLoad]:
+    """Return the tower's CPU cores, and what its client saw."""
+    scenario, finished = load_scenario(SCENARIO_PATH, HTTP_OVERRIDES), threading.Event()
+
+    def send_load(directory: Path) -> HttpLoad:
+        """Start when the tower has activated a generation, as the lab's load does."""
+        logs = directory / "history" / "hosts" / "0" / "logs"
+        while not any(b"generation_activated" in path.read_bytes() for path in logs.glob("tower*")):
+            if finished.wait(0.05):
+                return HttpLoad(0, {}, [])
+        os.sched_setaffinity(0, os.sched_getaffinity(os.getpid()))  # The lab has reserved the tower's CPUs by now.
+        (tower,) = load_fleet(directory / "history" / "fleet.toml").towers
+        address = f"{tower.http_host}:{tower.http_port}"
+        return uvloop.run(send_http_load(address, HTTP_DECISIONS_PER_S, 1, scenario.duration_s + 1))
+
+    with tempfile.TemporaryDirectory(prefix="cellcascade-") as directory, contextlib.redirect_stdout(sys.stderr):
+        with ThreadPoolExecutor(1) as executor:
+            load = executor.submit(send_load, Path(directory))
+            try:
+                run_scenario(scenario, Path(directory))
+            finally:
+                finished.set()
+        return check_run(Path(directory)).tower_cpu_cores, load.result()
 
 
 def measure_run(overrides: tuple[str, ...]) -> TowerRun:

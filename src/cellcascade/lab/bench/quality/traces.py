@@ -15,6 +15,7 @@ from cellcascade.lab.bench.quality.fleet import LearningFleet
 from cellcascade.lab.checker.outputs import compute_pr_auc
 from cellcascade.model.format.rows import concatenate_rows, select_rows
 from cellcascade.model.schema import create_implicit_schema
+from cellcascade.model.serving.fallback import FallbackModel
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import compute_row_losses
 from cellcascade.model.spec import DecisionType, Floats, Gate, Head, LabelledRows, ModelPair
@@ -57,6 +58,8 @@ def run_fold(traces: list[Trace], fold_index: int, seed: int) -> FoldResult:
         is_within_cap[towers == tower_index] &= confidence < np.quantile(confidence, _ESCALATION_CAP)
     probabilities = dict(answers.probabilities)
     probabilities["capped_cascade"] = np.where(is_within_cap[:, None], probabilities["cascade"], probabilities["tower"])
+    fallback = FallbackModel(_HEADS, pair.gates, pair.schema)
+    probabilities["fallback"] = fallback.answer_rows(rows.decision_types, rows.features)[0]
     if importlib.util.find_spec("lightgbm"):
         probabilities["boosted_trees"] = _predict_with_trees(training_rows, rows, seed)
     figures = {

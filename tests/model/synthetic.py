@@ -37,3 +37,8 @@ def get_trained_pair():
 
 def encode_delta(content, sequence):
     return msgspec.msgpack.encode(Delta(DeltaId("tower-1", "0" * 16, sequence), content))
+
+
+def remove_fallback_models(gates):
+    """A fallback model follows the tower model, also where the rest of its gate stays."""
+    return tuple(msgspec.structs.replace(gate, fallback=b"") for gate in gates)

@@ -97,6 +97,7 @@ async def test_summary_has_the_rates_between_the_last_two_reports(budget_per_dir
         {},
         {},
         {},
+        0,
     )
     assert (summary.towers.max_budget_ratio, summary.towers.transfer_share) == (expected_ratio, 0.25)
     assert [hub.tower_generations for hub in summary.hubs] == [[3, None], [None]]

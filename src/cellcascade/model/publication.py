@@ -165,8 +165,9 @@ def calibrate_pair(
     tower, hub = (fit_adapter_scaling(model, rows.features) for model in (pair.tower, pair.hub))
     weighted = create_weighted_gates(ModelPair(tower, hub, pair.gates), rows)
     fitted = calibrate_gates(tower, hub, rows, settings.escalation_share, None, weighted, MIN_CALIBRATION_ROWS)
+    fitted = attach_fallback_models(ModelPair(tower, hub, fitted), rows).gates
     gates = (old if old.decision_type in fixed_types else new for old, new in zip(pair.gates, fitted, strict=True))
-    return attach_fallback_models(ModelPair(tower, hub, tuple(gates)), rows)
+    return ModelPair(tower, hub, tuple(gates))
 
 
 def check_predictive_power(pair: ModelPair, rows: LabelledRows) -> None:

@@ -31,7 +31,7 @@ from cellcascade.model.training.pair import train_model_pair
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.tower.deltas.training import train_delta
-from tests.model.synthetic import HEADS, draw_rows, encode_delta, get_trained_pair
+from tests.model.synthetic import HEADS, draw_rows, encode_delta, get_trained_pair, remove_fallback_models
 
 SETTINGS = LearningSettings(sample_rows=200, recent_sample_rows=3000)
 
@@ -176,7 +176,8 @@ def test_round_without_usable_samples_keeps_the_hub_model_and_the_gates(state):
     pair = get_trained_pair()
     content = build_delta_content(1, 1, get_trainable_vector(pair.tower) / 100, 1000, allocate_rows(50, 7))
     candidate = build_candidate(pair, sum_contents(pair, [content]), state, SETTINGS, generation=0)
-    assert (candidate.hub_patch, candidate.hub_error, candidate.pair.gates) == (None, None, pair.gates)
+    assert (candidate.hub_patch, candidate.hub_error) == (None, None)
+    assert remove_fallback_models(candidate.pair.gates) == remove_fallback_models(pair.gates)
     assert candidate.pair.tower.spec != pair.tower.spec
 
 

@@ -18,6 +18,7 @@ from cellcascade.model.training.evaluation import PairAnswers
 from cellcascade.model.training.pair import train_model_pair
 from cellcascade.tower.deltas.objective import PLAIN_OBJECTIVE
 from tests.model.rare_class import draw_rare_rows, import_classifier, measure_recall
+from tests.model.synthetic import remove_fallback_models
 
 TEACHERS = np.random.default_rng(7).standard_normal((3, 12, 4))
 """Of handoff, of interference, and of handoff after drift."""
@@ -52,7 +53,8 @@ def test_learning_keeps_the_recall_of_the_rare_class(class_weight, calibration):
 
 def test_generation_of_release_0_4_keeps_its_recall():
     pair = import_classifier("balanced")
-    gate = msgspec.msgpack.decode(msgspec.msgpack.encode(pair.gates[0].list_hashed_fields()), type=Gate)
+    fields = remove_fallback_models(pair.gates)[0].list_hashed_fields()
+    gate = msgspec.msgpack.decode(msgspec.msgpack.encode(fields), type=Gate)
 
     learned = learn_rare_class(dataclasses.replace(pair, gates=(gate,)))
 

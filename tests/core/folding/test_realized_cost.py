@@ -20,7 +20,7 @@ from cellcascade.model.format.tensors import get_trainable_vector, replace_train
 from cellcascade.model.training.evaluation import PairAnswers
 from cellcascade.model.training.operating_point import confirm_weights
 from tests.model.rare_class import declare_costs, draw_rare_rows, import_classifier
-from tests.model.synthetic import draw_rows, get_trained_pair
+from tests.model.synthetic import draw_rows, get_trained_pair, remove_fallback_models
 
 MISS_COSTS = [[0, 1], [19, 0]]
 SETTINGS = LearningSettings()
@@ -168,7 +168,8 @@ def test_recalibration_that_makes_the_actions_worse_is_dropped(monkeypatch):
 
     learned = LearningFleet(pair).run_period([draw_rare_rows(200, seed) for seed in range(100)])
 
-    assert learned.tower.spec != pair.tower.spec and learned.gates == pair.gates
+    assert learned.tower.spec != pair.tower.spec
+    assert remove_fallback_models(learned.gates) == remove_fallback_models(pair.gates)
 
 
 def test_changes_of_a_built_in_model_are_counted_on_synthetic_rows_without_any_other():

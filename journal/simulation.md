@@ -118,7 +118,8 @@ Replays also stopped matching. Manifests had gained a part of the operator's ran
 Six of the ten new mutations were caught by none of 8 seeds when their one kind of fault ran at the usual rate. The faults overlapped, so that hardly a
 command was confirmed. One fault at a time, with every optional step, catches each in 1 to 5 of 6 seeds. Ignoring the claimed epoch was never caught: it needs
 a second loss within the 0.1 s between a claim and the first release. It was replaced by a recovery that skips no numbers.
-The fence and the second round of a write have no mutation here, because they need two cores or a rare order. The exhaustive search in `tests/generation/test_quorum_rules.py` covers the rules.
+The fence and the second round of a write need two cores or a rare order, so each has a scripted fault. Each of 3 seeds catches them, and passes without the mutation.
+An unconfirmed revocation is caught in 1 of 3 seeds, and one that a recovery does not merge in 3 of 3.
 
 ### Cost
 

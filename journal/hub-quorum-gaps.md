@@ -1,0 +1,67 @@
+# What the hubs' quorum still got wrong
+
+## Problem
+
+With [the quorum](hub-quorum.md) built, seven simulation seeds failed at `4f8e87c3`, three expected failures showed wrong answers, and two running
+cores fenced each other forever.
+
+| Seeds | Cause | At fault |
+| --- | --- | --- |
+| 30283, 40094, 40401 | A forced recovery read a release from a hub that lacked its weights, and released earlier ones under that release's command. The excluded hub then returned no *newer* command | The product |
+| 12037 | An empty hub joined while another was lost. That took the write quorum away, and only a write could refill the new hub | The product |
+| 40244 | Two of three hubs were gone, so the core needed `exclude`. The condition is delayed, and the operator's last `resume` came first | The simulation |
+| 30273 | Calls from before the end of a partition took up to 14 s to fail, and that `resume` was not repeated | The simulation |
+| 20191 | A regular recovery from the two formerly excluded hubs missed the forced epoch of the third | The checker |
+
+In 20191, the two hubs and the core see what they see if the third hub was only absent. A recovery must then proceed without it. The
+checker now awaits the return of that hub, but only while no write quorum with the excluded hubs has stored the forced epoch.
+
+## Weights that a recovery cannot read
+
+| Option | Outcome |
+| --- | --- |
+| Give the earlier models a lower command sequence, so that the returning hub has a newer command | The connected hubs hold that release too, so the core would recover forever. Each later recovery would also fall back again, and drop what was learned |
+| Refuse polls of a hub whose release has a newer command | It would block rollbacks to that hub |
+| The release lists the generations that could not be read | **Chosen.** Hubs keep and offer them, and the core releases one if its lineage differs |
+
+Listing only the released generation was not enough: a later, unconfirmed import hides a confirmed one. So each release names the last four
+released generations. The first version also gave a returned `publish --skip-canary` a new trial, which rejected it (30283).
+
+## Numbers after `exclude`, and after a total loss
+
+Two recoveries from one image that share no node have equal inputs, except for clocks and randomness.
+
+| Option | Outcome |
+| --- | --- |
+| Order forced epochs by the clock, as 0.4.3 did | 32 bits allow about four numbers a second. Ordering two recoveries an hour apart leaves a random range of 14,000 instead of 25 million, and equal wrong clocks then repeat a number |
+| Each hub owns a residue class of blocks | No collisions, but no order, and no stable class for a hub that is added or rebuilt |
+| Forced epochs in the upper half of the current block | Regular ones are then above them. But a forced one is below each regular one that it misses, which is the common case |
+| After `exclude`, a rebooted tower needs both of its hubs | With two hubs, no rebooted tower serves. And a regular recovery can miss a forced epoch too |
+| A random first generation | Every new fleet would start at an eight-digit number |
+| Towers are witnesses | **Chosen** |
+
+Each poll names the tower's newest manifest by number and checksum. A hub that does not know it asks for the signed copy, and reports
+it to the core, which recovers above it. Before, only a hub without a release reported a number, and an unsigned one, which had to be capped. A tower also
+polls its standby, so it orders two recoveries that share no hub. If no connected node knows a number, nothing can exceed it;
+[the guarantees](../docs/guarantees.md#limits) state the two cases that remain.
+
+The random epoch and the file `unpublished` stay. Witnesses end a repetition, but only those two prevent one while no tower is connected.
+
+## Two cores
+
+A running core must recover if a returning hub has the higher promise of a dead core, and must stop if that promise is a successor's.
+
+| Evidence of a successor | Outcome |
+| --- | --- |
+| A recovery quorum has a higher promise | Wrong after the exclusion of the only hub, and after the core's own interrupted attempt |
+| The promise lists the tokens that it has fenced | Wrong if both sites attempt one recovery, and the first commits |
+| The other core has committed a release | The older core fences it again while it downloads |
+| The promise names the newest committed epoch that its recovery has read | **Chosen.** It replaces the backoff between recoveries |
+
+An idle core calls no machine, so at first it kept confirming its old release to the hubs that polled it. A poll now carries the register's release
+if that has a later epoch. If the successor has recovered twice unseen, the older core fences it once, and the successor stops instead.
+
+## A fold beside its refold
+
+Comparing receipts misses a refold that has left the retained generations. The core's ledger also lists archived branches, which a backup must be able to return.
+`restore` therefore compares the ledgers of the branch tips, and leaves a generation out only if the manifests show that no tip extends it.

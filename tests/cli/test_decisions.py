@@ -99,7 +99,7 @@ def test_names_stay_text_and_integers_stay_exact(run_command):
 
 
 def test_notes_say_what_is_missing(run_command):
-    dropped = DecisionCounts(TIME_MS, TIME_MS + 5000, {"ordinary": 9000, "rare_action": 1})
+    dropped = DecisionCounts(TIME_MS, TIME_MS + 5000, {"ordinary": 9000, "rare_action": 1, "crash": 0})
     fields = {
         "dropped": dropped,
         "oldest_ms": TIME_MS,
@@ -115,6 +115,7 @@ def test_notes_say_what_is_missing(run_command):
         "continue with --since 2026-03-01T14:03:00.001+01:00",
         "the tower's clock",
         "note: full",
+        "crashed after 2026-03-01T14:03",
     ):
         assert text in result.stderr
     assert "2 decisions have this request ID" in run_command("t-1", "--id=7")[0].stderr

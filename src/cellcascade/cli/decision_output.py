@@ -12,7 +12,7 @@ from cellcascade.admin.decision_records import DecisionRecord
 from cellcascade.cli.tables import format_table
 from cellcascade.csv_table import escape_formula
 from cellcascade.protocol.client import DecisionFlag
-from cellcascade.telemetry.decision_messages import DecisionAnswer, DecisionQuery
+from cellcascade.telemetry.decision_messages import CRASH, DecisionAnswer, DecisionQuery
 
 EPOCH = datetime.fromtimestamp(0, UTC)
 MAX_CLOCK_ERROR_S = 2.0
@@ -91,9 +91,12 @@ def list_notes(
     """Explain why records may be missing. `call_times_s` are the Unix times around the query."""
     notes = [answer.problem] if answer.problem else []
     if dropped := answer.dropped:
-        counts = ", ".join(f"{count:,} {name}" for name, count in sorted(dropped.counts.items()))
+        counts = ", ".join(f"{count:,} {name}" for name, count in sorted(dropped.counts.items()) if count)
         first, last = format_time(dropped.first_ms, zone), format_time(dropped.last_ms, zone)
-        notes.append(f"the log has dropped {sum(dropped.counts.values()):,} decisions from {first} to {last}: {counts}")
+        if total := sum(dropped.counts.values()):
+            notes.append(f"the log has dropped {total:,} decisions from {first} to {last}: {counts}")
+        if CRASH in dropped.counts:
+            notes.append(f"the tower crashed after {first}; its last decisions, up to {last}, may be missing uncounted")
     if answer.oldest_ms is None:
         notes.append("the log is empty")
     elif query.since_ms < answer.oldest_ms and (query.request_id is None or not records):

@@ -22,6 +22,8 @@ MAX_RECORD_COUNT = 20_000
 MAX_ANSWER_BYTES = 8 << 20
 """Of the records and inputs of one answer, before compression."""
 MAX_TIME_MS = 1 << 53
+CRASH = "crash"
+"""A key of `DecisionCounts.counts`, with the value 0: the tower may have crashed before it wrote further decisions."""
 _MAX_UNPACKED_BYTES = 1 << 30
 
 

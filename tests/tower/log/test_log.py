@@ -182,6 +182,7 @@ async def test_failed_and_torn_writes_are_counted_and_the_log_continues(tower, m
     with monkeypatch.context() as patch:
         patch.setattr(FileDisk, "append_file", append_half)
         await tower.write_batches(2)
+        assert {segment.sequence for segment, _ in store.list_files(tower.context.disk)} == {1}
         assert "injected" in tower.context.conditions["decision_log_incomplete"]
         assert sum((await check_account(tower, 3)).values()) == 2000
     await tower.write_batches(1)
@@ -203,6 +204,22 @@ async def test_damaged_end_of_a_file_costs_only_its_records(tower, part, damage)
     await tower.write_batches(1)
     dropped = await check_account(tower, 2 if part == "index" else 3, includes_inputs=True)
     assert sum(dropped.values()) == {"header": 2000, "ordinary": 930}.get(part, 0)
+
+
+async def test_crash_is_noted_where_decisions_may_be_missing_and_a_stop_is_not(tower, monkeypatch):
+    tower.time_s = START_S - 2
+    await tower.write_batches(1)
+    await tower.stop_process()
+    await tower.start_process()
+    await tower.write_batches(1)
+    assert (await tower.query_log())[0].dropped is None
+    tower.add_decisions()
+    with monkeypatch.context() as patch:
+        patch.setattr(writer, "_STOP_TIMEOUT_S", 0)
+        await tower.stop_process()
+    await tower.start_process()
+    answer, records = await tower.query_log(since_ms=START_MS)
+    assert (records, answer.dropped) == ([], DecisionCounts(START_MS - 1000, START_MS + 59_000, {"crash": 0}))
 
 
 async def test_stalled_disk_blocks_only_the_writer_and_bounds_its_memory(tower, monkeypatch):

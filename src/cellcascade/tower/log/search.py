@@ -29,7 +29,7 @@ from cellcascade.telemetry.decision_messages import (
     unpack_rows,
 )
 from cellcascade.tower.log.batches import HOUR_MS, INPUTS_SUFFIX, ORDINARY
-from cellcascade.tower.log.store import IndexEntry, Segment, SegmentHeader, list_files, read_index
+from cellcascade.tower.log.store import CRASH_LOSS_MS, IndexEntry, Segment, SegmentHeader, list_files, read_index
 
 MAX_SEARCH_S = 20.0
 
@@ -84,7 +84,8 @@ def _iterate_entries(
 
     An empty entry precedes each hour, so that the caller can pause or stop even if nothing matches.
     """
-    segments = [item for item in segments if query.since_ms // HOUR_MS <= item.hour <= query.until_ms // HOUR_MS]
+    first_hour = (query.since_ms - CRASH_LOSS_MS) // HOUR_MS
+    segments = [item for item in segments if first_hour <= item.hour <= query.until_ms // HOUR_MS]
     for hour, group in itertools.groupby(sorted(segments, key=attrgetter("hour")), attrgetter("hour")):
         yield None, Segment(0, hour), IndexEntry(DecisionCounts(hour * HOUR_MS, hour * HOUR_MS, {}))
         entries: list[tuple[Schema | None, Segment, IndexEntry]] = []

@@ -18,7 +18,7 @@ from cellcascade.errors import DECODE_ERRORS
 from cellcascade.model.schema import Schema
 from cellcascade.storage.disk import Disk
 from cellcascade.storage.record_file import HEADER, encode_record
-from cellcascade.telemetry.decision_messages import DecisionCounts
+from cellcascade.telemetry.decision_messages import CRASH, DecisionCounts
 from cellcascade.tower.log.batches import ESCALATED, INPUTS_SUFFIX, ORDINARY, RARE, Batch
 
 DIRECTORY = "decisions"
@@ -37,6 +37,10 @@ _MAX_DEBT_SHARES = {
     ORDINARY + INPUTS_SUFFIX: 0.5,
 }
 """In order of priority, the share of the burst up to which each part is written."""
+CRASH_LOSS_MS = 60_000
+"""Covers the flush interval, and the kernel's write-back before a power loss."""
+_OPEN_MARKER = f"{DIRECTORY}/open"
+"""Exists from the first write of a process until its orderly stop."""
 _MIN_SEGMENT_COUNT = 32
 _FILE_NAME = re.compile(r"(\d+)_(-?\d+)\.(\w+)")
 
@@ -92,13 +96,17 @@ class LogStore:
         """Of `_segment`, once it has a header."""
         self._sequence = max((segment.sequence for segment, _ in self._sizes), default=0)
         self._time_s = now_s
-        self._limit_bytes = 0.0
+        self._limit_bytes = self._burst_bytes = 0.0
+        self._crash: DecisionCounts | None = None
         self.debt_bytes = 0.0
         """The written bytes that the even rate has not covered yet."""
         for segment in sorted({segment for segment, _ in self._sizes}, reverse=True):
             with contextlib.suppress(OSError):
                 if entries := list(read_index(disk, segment)):
                     self.debt_bytes = entries[-1].debt_bytes + len(msgspec.json.encode(entries[-1])) + 1
+                    if disk.get_size(_OPEN_MARKER) is not None:
+                        last_ms = entries[-1].decisions.last_ms
+                        self._crash = DecisionCounts(last_ms, last_ms + CRASH_LOSS_MS, {CRASH: 0})
                     break
 
     @property
@@ -115,6 +123,17 @@ class LogStore:
         available_bytes = self.size_bytes + self._disk.get_free_bytes() - 1e6 * settings.min_free_mb
         self._limit_bytes = max(min(1e6 * settings.max_size_mb, available_bytes), 0)
         self._enforce_size_limit()
+
+    def record_crash(self) -> None:
+        """Add an entry for the time in which the previous process may have lost decisions, if it did not stop."""
+        crash, self._crash = self._crash, None
+        if crash:
+            self.append_batch(Batch(crash), {})
+            self.record_stop()
+
+    def record_stop(self) -> None:
+        self._segment = None
+        self._disk.delete_file(_OPEN_MARKER)
 
     def select_parts(self, batch: Batch) -> dict[str, bytes]:
         """Return the parts of `batch` that the write limit admits."""
@@ -135,7 +154,7 @@ class LogStore:
             files["header"], self._schema = encode_record(SegmentHeader(batch.schema), HEADER), batch.schema
         debt_bytes = self.debt_bytes + sum(map(len, files.values()))
         entry = IndexEntry(batch.decisions, batch.id_ranges, extents, int(debt_bytes))
-        files["index"] = msgspec.json.encode(entry) + b"\n"
+        files["index"], is_new = msgspec.json.encode(entry) + b"\n", (segment, "index") not in self._sizes
         try:
             if debt_bytes + len(files["index"]) > self._burst_bytes:
                 raise OSError(errno.EDQUOT, "decision_log.daily_write_mb is used up")
@@ -144,17 +163,18 @@ class LogStore:
             self._enforce_size_limit()
             if (segment, "index") not in self._sizes:
                 raise OSError(errno.ENOSPC, "decision_log.max_size_mb and min_free_mb leave no room")
+            if is_new:
+                self._disk.append_file(_OPEN_MARKER, b"")
             for name, data in files.items():
                 if (segment, name) in self._sizes:
                     self.debt_bytes += len(data)
                     self._disk.append_file(segment.get_file_name(name), data)
         except OSError:
             self._segment = None
-            for name in files:  # Otherwise each attempt on a read-only disk would add to the sizes.
-                if (size_bytes := self._disk.get_size(segment.get_file_name(name))) is None:
-                    self._sizes.pop((segment, name), None)
-                else:
-                    self._sizes[segment, name] = size_bytes
+            for name in files if is_new else ():  # Otherwise each further attempt would leave files and sizes.
+                self._sizes.pop((segment, name), None)
+                with contextlib.suppress(OSError):
+                    self._disk.delete_file(segment.get_file_name(name))
             raise
         return [name for name in parts if (segment, name) in self._sizes]
 

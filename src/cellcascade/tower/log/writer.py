@@ -54,18 +54,17 @@ class DecisionLog:
         loop = asyncio.get_running_loop()
         try:
             while True:
-                start_s = loop.time()
                 self._history.seal_blocks()
-                blocks = self._blocks.copy()
-                await asyncio.sleep(_RELABEL_DELAY_S if blocks else 0)
-                await self._flush_blocks(blocks, is_last=False)
-                self._flushed_s = start_s
+                sealed_s = loop.time()
+                await asyncio.sleep(_RELABEL_DELAY_S if self._blocks else 0)
+                await self._flush_blocks(sealed_s, is_last=False)
+                self._flushed_s = sealed_s
                 self._flushed.notify_waiters()
                 await consume_event(self._flush_requested, FLUSH_INTERVAL_S)
         except asyncio.CancelledError:
             self._history.seal_blocks()
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._flush_blocks(self._blocks.copy(), is_last=True), _STOP_TIMEOUT_S)
+                await asyncio.wait_for(self._flush_blocks(math.inf, is_last=True), _STOP_TIMEOUT_S)
             raise
 
     async def wait_for_flush(self, timeout_s: float) -> bool:
@@ -86,13 +85,19 @@ class DecisionLog:
             self._count_drops(batch, written_parts=None)
             self._context.set_condition(CONDITION, "the disk or the background process is too slow for the log")
 
-    async def _flush_blocks(self, blocks: list[Block], is_last: bool) -> None:
+    async def _flush_blocks(self, sealed_s: float, is_last: bool) -> None:
+        """Write the blocks that were sealed until `sealed_s`."""
         loop, settings, problem = asyncio.get_running_loop(), self._context.fleet.decision_log, None
+        blocks = [block for block in self._blocks if block.sealed_s <= sealed_s]
+        del self._blocks[: len(blocks)]
         try:
             batches = await self._encode_blocks(blocks, settings.store_inputs, is_last)
-        except OSError as error:  # The blocks stay pending.
+            blocks.clear()
+        except OSError as error:
             self._failures.record_failure(error)
             return
+        finally:
+            self._blocks[:0] = blocks
         unsaved, self.unsaved_counts = [Batch(item) for item in self.unsaved_counts.values()], {}
         arguments = settings, batches, unsaved, is_last, loop.time()
         results, failure = await loop.run_in_executor(_DISK_THREAD, self._write_batches, *arguments)
@@ -120,7 +125,6 @@ class DecisionLog:
         for group in groups:
             encoded, self._action_counts = await run_function(encode_batches, group, self._action_counts)
             batches += encoded
-        self._blocks = [block for block in self._blocks if block not in blocks]
         return batches
 
     def _write_batches(
@@ -134,9 +138,12 @@ class DecisionLog:
         try:
             store = self._store = self._store or LogStore(self._context.disk, now_s)
             store.apply_settings(settings, now_s)
+            store.record_crash()
             for index, batch in enumerate([*batches, *unsaved]):
                 if (parts := store.select_parts(batch)) or is_last or any(results):
                     results[index] = list(store.append_batch(batch, parts))
+            if is_last:
+                store.record_stop()
         except OSError as error:
             return results, error
         return results, None

@@ -20,6 +20,8 @@ class Promise(msgspec.Struct, frozen=True, order=True, array_like=True):
     ballot: int = 0
     token: int = 0
     """Random, because two cores can choose the same `ballot`."""
+    replaced_epoch: int = 0
+    """The newest epoch that the recovery has read, unless its own core runs that. A core that still runs it stops."""
 
 
 class Records(msgspec.Struct, frozen=True):
@@ -56,7 +58,7 @@ class Answer(msgspec.Struct, frozen=True):
     """The complete generations on the machine's disk."""
     revocations_version: int = 0
     tower_number: int = 0
-    """While the machine has no release: the highest generation number that its towers have seen."""
+    """A number that the core must exceed, because a tower has a generation that the machine's release lacks."""
     served_generation: int = 0
     """The released generation of the release that the machine serves. A newer one in `records` may lack manifests."""
 

@@ -8,7 +8,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from cellcascade.config.fleet import Role
-from cellcascade.generation.manifest import Release, Signed
+from cellcascade.generation.manifest import Signed
 from cellcascade.generation.quorum import (
     REQUEST_REFILL,
     STORE_RECORDS,
@@ -63,14 +63,10 @@ class HubRegister:
 
     async def run(self) -> None:
         """Refill the register from the peers, or ask the core to. It then stays CURRENT until the machine reboots."""
-        while not (is_current := await self._refill_from_peers()) or not self._get_holdings().release:
-            if not is_current or self._get_holdings().tower_number:
+        while True:
+            if not await self._refill_from_peers() or self._get_holdings().tower_number:
                 await asyncio.gather(*map(self._request_refill, self._context.fleet.site_ids))
             await sleep_interval(lambda: self._context.fleet.distribution.poll_interval_s)
-
-    def list_unmerged_releases(self) -> list[Release]:
-        """Return the older releases with a command that the core has yet to apply."""
-        return [decode_release(signed) for signed in self.records.releases[1:]]
 
     async def _request_refill(self, site_id: str) -> None:
         with contextlib.suppress(CallError):

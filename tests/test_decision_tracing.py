@@ -14,6 +14,7 @@ from cellcascade.client import Decision, InputError, Source
 from tests.admin.running_fleet import SETTINGS
 from tests.local_fleet import COMMAND, LocalFleet
 from tests.waiting import block_until
+from tools.measure_decision_log import query_during_avalanche
 
 pytestmark = pytest.mark.cluster
 
@@ -90,3 +91,12 @@ def test_operator_finds_replays_and_labels_a_decision_and_trains_on_the_samples(
             with pytest.raises(RuntimeError, match=message):
                 fleet.run_command("decisions", tower_id)
         assert not fleet.read_events("node_failed") and not fleet.read_events("decision_log_failed")
+
+
+def test_link_budget_holds_during_queries_in_an_avalanche(tmp_path):
+    overrides = ["topology.towers_per_hub=[1]", "phases.0.duration_s=20", "fleet.decision_log.min_free_mb=0"]
+    overrides += ["load.decisions_per_s=1000", "fleet.links.tower_budget_mbps=1", "model.training_step_count=100"]
+    durations_s, report = query_during_avalanche(tmp_path, overrides)
+    assert durations_s and report["errors"] == [] and report["low_confidence_count"] > 0.3 * report["decision_count"]
+    assert 0.5 < report["max_link_budget_ratio"] <= 1
+    assert {promise for promise, count in report["violations"].items() if count} <= {"deadline"}

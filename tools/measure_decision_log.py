@@ -1,10 +1,10 @@
-"""Times `cellcascade decisions` on real daemons. DIR must not exist.
+"""Times `cellcascade decisions` on real daemons.
 
     python -m tools.measure_decision_log avalanche DIR [KEY=VALUE ...]
     python -m tools.measure_decision_log full DIR [--store-inputs]
 
 `avalanche` queries a tower throughout scenarios/decision_query.toml, whose checker judges the link budget.
-`full` first writes three days of a tower at 2,000 decisions/s under the default limits, which takes 4 GB.
+`full` first writes three days of a tower at 2,000 decisions/s under the default limits, which takes 4 GB, unless DIR exists.
 """
 
 import dataclasses
@@ -12,7 +12,7 @@ import json
 import subprocess
 import sys
 import time
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import numpy as np
@@ -21,6 +21,7 @@ from cellcascade.admin.decision_records import decode_records
 from cellcascade.admin.training_data.radio import RadioSimulator
 from cellcascade.background.jobs import run_to_completion
 from cellcascade.config.decision_log import DecisionLogSettings
+from cellcascade.lab.scenario.file import load_scenario
 from cellcascade.protocol.client import Source, get_decision_dtype
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.telemetry.decision_messages import DecisionQuery
@@ -55,10 +56,9 @@ def query_during_avalanche(directory: Path, overrides: list[str]) -> tuple[list[
     options = [f"--set={item}" for item in overrides]
     durations_s, plan_directory = [], directory / "plan"
     with subprocess.Popen([*COMMAND, "lab", "run", SCENARIO_PATH, "--output", directory, *options]) as lab:
-        request_path = directory / "history/hosts/0/requests/tower-0-0.bin"
-        block_until(lambda: lab.poll() is not None or (request_path.exists() and request_path.stat().st_size), 200)
-        size_bytes = 0
-        while size_bytes < (size_bytes := request_path.stat().st_size):
+        block_until(lambda: lab.poll() is not None or any(directory.glob("data/tower-0-0/decisions/*.index")), 200)
+        end_s = time.monotonic() + load_scenario(SCENARIO_PATH, overrides).duration_s - 10
+        while time.monotonic() < end_s:
             timing = time_command(
                 plan_directory, "decisions", "tower-0-0", "--credentials=credentials/lab-operator", "--json"
             )
@@ -107,7 +107,7 @@ def fill_log(disk: FileDisk, settings: DecisionLogSettings, end_s: float) -> Non
     print({name: len(data) for name, data in batch.parts.items()}, flush=True)
 
 
-def query_full_log(directory: Path, settings: DecisionLogSettings) -> None:
+def create_full_log(directory: Path, settings: DecisionLogSettings) -> None:
     with LocalFleet(directory) as fleet:
         fleet.initialize(["core"], {"hub": ["tower"]}, {"decision_log": {"store_inputs": True}})
         fleet.start_nodes("core", "hub", "tower")
@@ -117,32 +117,28 @@ def query_full_log(directory: Path, settings: DecisionLogSettings) -> None:
         for start in range(0, BATCH_ROWS, 10):
             fleet.request_decisions("tower", rows.decision_types[start : start + 10], rows.features[start : start + 10])
         fleet.stop_nodes("tower")
-        fill_log(FileDisk(directory / "data" / "tower"), settings, end_s := time.time())
-        fleet.start_node("tower")
-        fleet.request_decisions("tower", 0, rows.features[:1])
-        since, until = (
-            f"--{name}={datetime.fromtimestamp(end_s - age_s, UTC).isoformat()}"
-            for name, age_s in (("since", 30 * 3600), ("until", 30 * 3600 - 60))
-        )
-        old_id = json.loads(time_command(directory, "decisions", "tower", since, "--json").output)[0]["request_id"]
-        commands = [
-            (since, until),
-            (since, until, "--csv"),
-            (since, until, "--json"),
-            (since, "--limit=20000", "--json"),
-        ]
-        commands += [(f"--id={old_id}",), ("--id=5",), ("--since=2020-01-01", "--action=absent")]
-        commands += [(since, until, "--replay")] * settings.store_inputs
-        for arguments in commands:
+    fill_log(FileDisk(directory / "data" / "tower"), settings, time.time())
+
+
+def query_full_log(directory: Path) -> None:
+    start = datetime.now(UTC) - timedelta(hours=30)
+    since, until = f"--since={start.isoformat()}", f"--until={(start + timedelta(minutes=1)).isoformat()}"
+    with LocalFleet(directory) as fleet:
+        fleet.start_nodes("core", "hub", "tower")
+        output = block_until(lambda: time_command(directory, "decisions", "tower", since, "--json").output)
+        commands = [(since, until, *options) for options in ((), ("--csv",), ("--json",), ("--replay",))]
+        commands += [(since, "--limit=20000", "--json"), (f"--id={json.loads(output)[0]['request_id']}",), ("--id=5",)]
+        for arguments in [*commands, (since, "--action=absent")]:
             timings = [time_command(directory, "decisions", "tower", *arguments) for _ in range(3)]
-            line_count = len(timings[0].output.splitlines())
-            print(
-                arguments, [item.duration_s for item in timings], f"{line_count} lines\n{timings[0].notes}", flush=True
-            )
+            print(arguments, [item.duration_s for item in timings], len(timings[0].output.splitlines()), "lines")
+            print(timings[0].notes, flush=True)
 
 
 if __name__ == "__main__":
-    if sys.argv[1] == "avalanche":
-        print(*query_during_avalanche(Path(sys.argv[2]), sys.argv[3:]), sep="\n")
+    mode, output_directory = sys.argv[1], Path(sys.argv[2])
+    if mode == "avalanche":
+        print("query durations in s:", query_during_avalanche(output_directory, sys.argv[3:])[0])
     else:
-        query_full_log(Path(sys.argv[2]), DecisionLogSettings(store_inputs="--store-inputs" in sys.argv))
+        if not output_directory.exists():
+            create_full_log(output_directory, DecisionLogSettings(store_inputs="--store-inputs" in sys.argv))
+        query_full_log(output_directory)

@@ -40,6 +40,7 @@ COUNTER_NAMES = (
     "standby_escalated_total",
     "expired_outcomes_total",
     *(f"unlogged_decisions_total:{name}" for name in ("rare_action", "escalation_or_fallback", "unclassified")),
+    "shed_rows_total",
 )
 """Keys of `NodeContext.metrics`, in wire order. A change other than an append needs new method versions."""
 _COUNTER_INDICES = {name: index for index, name in enumerate(COUNTER_NAMES)}

@@ -4,7 +4,7 @@
     python -m tools.measure_decision_log full DIR [--store-inputs]
 
 `avalanche` queries a tower throughout scenarios/decision_query.toml, whose checker judges the link budget.
-`full` first writes three days of a tower at 2,000 decisions/s under the default limits, which takes 4 GB, unless DIR exists.
+Unless DIR exists, `full` first writes three days at 2,000 decisions/s under the default limits, which takes 4 GB.
 """
 
 import dataclasses

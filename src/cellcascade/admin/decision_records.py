@@ -52,7 +52,8 @@ class DecisionRecord:
     tower_confidence: float
     class_names: tuple[str, ...]
     flags: DecisionFlag
-    tower_probabilities: list[float]
+    tower_probabilities: list[float] | None
+    """None if the fallback model has answered instead."""
     hub_probabilities: list[float] | None
     schema: Schema
     features: NDArray[np.float32] | None
@@ -87,14 +88,15 @@ def decode_records(answer: DecisionAnswer) -> list[DecisionRecord]:
         for (decision, time_ms, decision_type, both), features in zip(rows.tolist(), inputs, strict=True):
             request_id, generation, confidence, _, source, reason, action, class_count, flags, _, values = decision
             probabilities, (tower, hub) = values[:class_count].tolist(), both[:, :class_count].tolist()
-            has_hub_answer = not math.isnan(hub[0])
+            if math.isnan(hub[0]):
+                tower, hub = None if flags & DecisionFlag.FALLBACK_MODEL else probabilities, None
             records.append(
                 DecisionRecord(
                     *(time_ms, request_id, DecisionType(decision_type), generation),
                     *(Source(source), FallbackReason(reason), action, names[decision_type][action]),
                     *(probabilities, confidence, names[decision_type], DecisionFlag(flags)),
-                    tower_probabilities=tower if has_hub_answer else probabilities,
-                    hub_probabilities=hub if has_hub_answer else None,
+                    tower_probabilities=tower,
+                    hub_probabilities=hub,
                     schema=group.schema,
                     features=features,
                 )

@@ -9,6 +9,7 @@ from cellcascade.admin.decision_records import DecisionRecord, Replay
 from cellcascade.errors import InputError
 from cellcascade.model.client_schema import ClientSchema, map_class_names
 from cellcascade.model.schema import Schema
+from cellcascade.model.serving.fallback import FallbackModel
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, ModelPair
 from cellcascade.protocol.client import DecisionFlag, Source
@@ -20,6 +21,7 @@ class DecisionReplayer:
     def __init__(self, generation: int, pair: ModelPair) -> None:
         self._pair = pair
         self._tower = ServedModel(generation, pair.schema.column_count, pair.gates, pair.tower, for_hub=False)
+        self._fallback = FallbackModel(pair.tower.spec.heads, pair.gates, pair.schema)
 
     @cached_property
     def _hub(self) -> ServedModel:
@@ -65,9 +67,12 @@ class DecisionReplayer:
                 rows = np.where(is_reduced, codec.round_features(types[indices], rows), rows)
             hub_probabilities = gate.compute_hub_probabilities(self._hub.compute_logits(rows), types[indices])
             hub_answers = dict(zip(indices, hub_probabilities.tolist(), strict=True))
+        fallback_values, fallback_confidences, _ = self._fallback.answer_rows(types, features)
         for index, (record, (values, confidence, _, _)) in enumerate(zip(records, answers, strict=True)):
             if index in hub_answers:
                 values = gate.blend_row(values, hub_answers[index], record.decision_type)
+            elif DecisionFlag.FALLBACK_MODEL in record.flags and record.decision_type in self._fallback.decision_types:
+                values, confidence = fallback_values[index].tolist(), fallback_confidences[index]
             if np.isfinite(values).all():
                 action, class_names = gate.choose_action(values, record.decision_type), names[record.decision_type]
                 *probabilities, confidence = np.array([*values[: len(class_names)], confidence], np.float32).tolist()

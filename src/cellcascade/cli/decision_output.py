@@ -12,6 +12,7 @@ from cellcascade.admin.decision_records import DecisionRecord
 from cellcascade.cli.tables import format_table
 from cellcascade.csv_table import escape_formula
 from cellcascade.protocol.client import DecisionFlag
+from cellcascade.protocol.request_ids import MIN_UNIQUE_ID
 from cellcascade.telemetry.decision_messages import CRASH, DecisionAnswer, DecisionQuery
 
 EPOCH = datetime.fromtimestamp(0, UTC)
@@ -90,7 +91,8 @@ def list_notes(
 ) -> list[str]:
     """Explain why records may be missing. `call_times_s` are the Unix times around the query."""
     notes = [answer.problem] if answer.problem else []
-    if dropped := answer.dropped:
+    is_found = records and (query.request_id or 0) >= MIN_UNIQUE_ID
+    if (dropped := answer.dropped) and not is_found:
         counts = ", ".join(f"{count:,} {name}" for name, count in sorted(dropped.counts.items()) if count)
         first, last = format_time(dropped.first_ms, zone), format_time(dropped.last_ms, zone)
         if total := sum(dropped.counts.values()):
@@ -99,7 +101,7 @@ def list_notes(
             notes.append(f"the tower crashed after {first}; its last decisions, up to {last}, may be missing uncounted")
     if answer.oldest_ms is None:
         notes.append("the log is empty")
-    elif query.since_ms < answer.oldest_ms and (query.request_id is None or not records):
+    elif query.since_ms < answer.oldest_ms and not is_found:
         notes.append(f"the log begins at {format_time(answer.oldest_ms, zone)}")
     if answer.next_ms is not None:
         notes.append(f"the result is cut short; continue with --since {format_time(answer.next_ms, zone)}")
@@ -123,6 +125,7 @@ def _describe_record(record: DecisionRecord, zone: tzinfo | None) -> dict[str, A
         "action_name": record.action_name,
         "tower_confidence": record.tower_confidence,
         "is_reduced_precision": DecisionFlag.REDUCED_PRECISION in record.flags,
+        "is_fallback_model": DecisionFlag.FALLBACK_MODEL in record.flags,
     }
 
 

@@ -15,8 +15,9 @@ from cellcascade.storage.file_disk import FileDisk
 from cellcascade.telemetry.decision_messages import DecisionQuery
 from cellcascade.tower.log.search import search_log
 from cellcascade.tower.log.writer import DecisionLog
-from tests.cascade import CLASS_COUNT, compute_expected, create_pair, draw_features
+from tests.cascade import CLASS_COUNT, compute_expected, create_manifest, create_pair, draw_features
 from tests.telemetry.support import run_components
+from tests.tower.decisions.slow_model import create_distilled_pair, slow_down_model
 
 FEATURES = draw_features(60)
 TYPES = np.arange(60) % 2
@@ -70,6 +71,24 @@ async def test_replay_gives_what_the_tower_serves_with_that_generation(tower, cl
     for record, decision in zip(records, await client.request_decisions(TYPES, FEATURES), strict=True):
         assert (record.replay.source, record.replay.action) == (decision.source, decision.action)
         assert record.replay.probabilities == pytest.approx(decision.probabilities, abs=1e-5)
+
+
+async def test_shed_rows_are_logged_replayed_and_take_outcomes(tower, client, read_log):
+    pair, features = create_distilled_pair(threshold=0), draw_features(1000)
+    (await tower.service.prepare_generation(create_manifest(1, pair), pair.tower))()
+    slow_down_model(tower, tower.service.active)
+    decisions = await client.request_decisions(0, features)
+    records = await read_log()
+    DecisionReplayer(1, pair).replay_records(records)
+    for record, decision in zip(records, decisions, strict=True):
+        assert (record.tower_probabilities is None, record.replay.action) == (
+            decision.is_fallback_model,
+            decision.action,
+        )
+        assert record.replay.probabilities == pytest.approx(decision.probabilities, abs=1e-5)
+    shed = [index for index, decision in enumerate(decisions) if decision.is_fallback_model]
+    await client.report_outcomes_by_id([decisions[index].request_id for index in shed], 1)
+    assert shed and np.concatenate([rows.features for rows in tower.outcomes]).tolist() == features[shed].tolist()
 
 
 async def test_log_has_the_fallbacks_to_which_the_tower_relabels_a_late_http_response(tower, read_log):

@@ -2,16 +2,25 @@
 
 import asyncio
 import os
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from cellcascade.client import InputError, Source, TowerClient, records
 from cellcascade.protocol.request_ids import allocate_request_ids
+from cellcascade.tower.decisions import history as history_module
 from tests.cascade import draw_features
 
 FEATURES = draw_features(60)
 TYPES = np.arange(60) % 2
+
+
+@pytest.fixture(autouse=True)
+def freeze_window(tower, monkeypatch):
+    """Only `age_blocks` advances the time of the outcome window."""
+    tower.loop_time_s, loop = 0.0, SimpleNamespace(time=lambda: tower.loop_time_s)
+    monkeypatch.setattr(history_module, "asyncio", SimpleNamespace(get_running_loop=lambda: loop, sleep=asyncio.sleep))
 
 
 def list_outcomes(tower):
@@ -22,8 +31,7 @@ def list_outcomes(tower):
 def age_blocks(tower, duration_s):
     history = tower.service.history
     history.seal_blocks()
-    for block in history.blocks:
-        block.sealed_s -= duration_s
+    tower.loop_time_s += duration_s
     history.seal_blocks()
 
 
@@ -113,7 +121,7 @@ async def test_restored_window_keeps_its_ids_and_its_labels(tower, client):
     ids, history = await request_ids(client), tower.service.history
     await client.report_outcomes_by_id(ids[0], 1)
     parts = list(history.encode_window())
-    history.blocks.clear()
+    history.list_blocks().clear()
     new_id = (await request_ids(client, FEATURES + 1))[0]
     with tower.service.outcome_resolver.defer_outcomes():
         await client.report_outcomes_by_id([ids[0], ids[1], new_id, new_id + 1000], 1)

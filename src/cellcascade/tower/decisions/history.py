@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import struct
 from array import array
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
@@ -23,11 +24,14 @@ AMBIGUOUS = -1
 _MIN_PEAK_DECISIONS_PER_S = 2000
 _PEAK_MARGIN = 2
 """Above this multiple of the tower's peak rate, the window gets shorter, which bounds its memory."""
+_MAX_NEW_ANSWER_COUNT = 16
+"""One pass copies this many model calls, in about 0.2 ms."""
+_pack_time = struct.Struct("<q").pack
 _get_decision_type, _get_features = itemgetter(2), itemgetter(3)
 
 
 class Block(msgspec.Struct, dict=True, eq=False):
-    """Columns of rows that have one schema. An append costs a few copies, and creates no object for each row."""
+    """Columns of rows that have one schema. Unlike an object for each row, they cost the garbage collector nothing."""
 
     schema: Schema
     width: int
@@ -67,36 +71,52 @@ class DecisionHistory:
     """Records decisions only while it runs, because `run` is what frees them."""
 
     def __init__(self, context: NodeContext) -> None:
-        self.blocks = deque[Block]()
-        """Oldest first, including the open ones."""
         self.on_sealed: Callable[[Block], None] = lambda block: None
         self._context = context
+        self._new_answers: list[tuple[ServedModel, bytes, Sequence[Request], float]] = []
+        self._new_final_records: list[tuple[UncertainRow, bytes, float]] = []
+        self._blocks = deque[Block]()
         self._open_blocks: dict[tuple[ServedModel, bool], Block] = {}
         self._is_running = False
 
     def add_answers(self, model: ServedModel, records: bytes, requests: Sequence[Request]) -> None:
         """Record the first answers to `requests`, final or provisional. `records` has one for each, in order."""
         if self._is_running:
-            block = self._open_blocks.get((model, False)) or self._open_block(model, is_final=False)
-            block.records += records
-            block.decision_types.extend(map(_get_decision_type, requests))
-            block.features += b"".join(map(_get_features, requests))
-            block.times_ms += self._encode_time() * len(requests)
+            self._new_answers.append((model, records, requests, self._context.get_unix_time_s()))
+            if len(self._new_answers) >= _MAX_NEW_ANSWER_COUNT:
+                self.list_blocks()
 
     def add_final_record(self, row: UncertainRow, record: bytes) -> None:
         if self._is_running:
-            block = self._open_blocks.get((row.model, True)) or self._open_block(row.model, is_final=True)
+            self._new_final_records.append((row, record, self._context.get_unix_time_s()))
+
+    def list_blocks(self) -> deque[Block]:
+        """Return all blocks, oldest first.
+
+        New rows are copied here, because a copy after each model call has cold CPU caches (journal/decision-log.md).
+        """
+        for model, records, requests, time_s in self._new_answers:
+            block = self._get_open_block(model, is_final=False)
+            block.records += records
+            block.decision_types.extend(map(_get_decision_type, requests))
+            block.features += b"".join(map(_get_features, requests))
+            block.times_ms += _pack_time(int(1000 * time_s)) * len(requests)
+        for row, record, time_s in self._new_final_records:
+            block = self._get_open_block(row.model, is_final=True)
             block.records += record
             block.decision_types.append(row.decision_type)
             block.features += row.features
-            block.times_ms += self._encode_time()
+            block.times_ms += _pack_time(int(1000 * time_s))
             values = row.model_probabilities or (*row.probabilities, *[math.nan] * block.width)
             block.model_probabilities += array("f", values)
+        self._new_answers.clear()
+        self._new_final_records.clear()
+        return self._blocks
 
     def replace_record(self, record: bytes) -> None:
         """Replace the final record that has the request ID of `record`, which the tower has just labelled as late."""
         request_id, size_bytes = int.from_bytes(record[:8], "little"), len(record)
-        for block in reversed(self.blocks):
+        for block in reversed(self.list_blocks()):
             if (index := block.index_rows().get(request_id, AMBIGUOUS)) != AMBIGUOUS:
                 span = slice(index * size_bytes, (index + 1) * size_bytes)
                 [(_, is_provisional, _)] = split_records(block.width, bytes(block.records[span]))
@@ -116,32 +136,30 @@ class DecisionHistory:
     def seal_blocks(self) -> None:
         """Pass the open blocks to `on_sealed`, and free those that have left the outcome window."""
         now_s, fleet = asyncio.get_running_loop().time(), self._context.fleet
+        row_counts = [0 if block.is_final else len(block.decision_types) for block in self.list_blocks()]
         for block in self._open_blocks.values():
             block.sealed_s = now_s
             self.on_sealed(block)
         self._open_blocks.clear()
         window_s, tower = fleet.decision_log.outcome_window_s, fleet.towers_by_id.get(self._context.node_id)
         peak_rate = max(tower.peak_decisions_per_s if tower else 0, _MIN_PEAK_DECISIONS_PER_S)
-        row_counts = [0 if block.is_final else len(block.decision_types) for block in self.blocks]
         excess_count = sum(row_counts) - _PEAK_MARGIN * peak_rate * window_s
         for row_count in row_counts:
-            if row_count > excess_count and self.blocks[0].sealed_s > now_s - window_s:
+            if row_count > excess_count and self._blocks[0].sealed_s > now_s - window_s:
                 break
             excess_count -= row_count
-            self.blocks.popleft()
+            self._blocks.popleft()
 
     def encode_window(self) -> Iterator[bytes]:
         """Return the arguments of `restore_block`, with which a successor on this machine accepts outcomes by ID."""
         self.seal_blocks()
-        return map(msgspec.msgpack.encode, [block for block in reversed(self.blocks) if not block.is_final])
+        return map(msgspec.msgpack.encode, [block for block in reversed(self._blocks) if not block.is_final])
 
     def restore_block(self, data: bytes) -> None:
-        self.blocks.appendleft(msgspec.msgpack.decode(data, type=Block))
+        self._blocks.appendleft(msgspec.msgpack.decode(data, type=Block))
 
-    def _open_block(self, model: ServedModel, is_final: bool) -> Block:
-        block = self._open_blocks[model, is_final] = Block(model.schema, model.gate.class_count, is_final)
-        self.blocks.append(block)
+    def _get_open_block(self, model: ServedModel, is_final: bool) -> Block:
+        if (block := self._open_blocks.get((model, is_final))) is None:
+            block = self._open_blocks[model, is_final] = Block(model.schema, model.gate.class_count, is_final)
+            self._blocks.append(block)
         return block
-
-    def _encode_time(self) -> bytes:
-        return int(1000 * self._context.get_unix_time_s()).to_bytes(8, "little", signed=True)

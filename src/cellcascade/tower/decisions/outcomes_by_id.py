@@ -90,7 +90,7 @@ class OutcomeResolver:
         self, request_ids: Sequence[int], decision_type: int | None, failed_ids: defaultdict[str, list[int]]
     ) -> dict[Block, list[tuple[int, int]]]:
         """Return pairs of an index in the block and one in `request_ids`. Add the other IDs to `failed_ids`."""
-        tables = [(block, block.index_rows()) for block in self._history.blocks if not block.is_final]
+        tables = [(block, block.index_rows()) for block in self._history.list_blocks() if not block.is_final]
         matches = defaultdict[Block, list[tuple[int, int]]](list)
         for position, request_id in enumerate(request_ids):
             found = [(block, indices[request_id]) for block, indices in tables if request_id in indices]

@@ -50,7 +50,7 @@ def encode_batches(blocks: list[Block], action_counts: ActionCounts) -> tuple[li
     batches: list[Batch] = []
     for schema in dict.fromkeys(block.schema for block in blocks):
         parts = [block for block in blocks if block.schema == schema]
-        records = np.concatenate([_build_records(block) for block in parts])
+        records = np.concatenate([_build_record_table(block) for block in parts]).ravel().view(get_record_dtype(schema))
         inputs = np.frombuffer(b"".join(block.features for block in parts), get_input_dtype(schema))
         decisions = records["decision"]
         is_final = decisions["flags"] & DecisionFlag.PROVISIONAL == 0
@@ -61,8 +61,10 @@ def encode_batches(blocks: list[Block], action_counts: ActionCounts) -> tuple[li
             [_mark_rare_actions(action_counts).take(keys), decisions["source"] != Source.LOCAL], [0, 1], 2
         )
         hours = records["time_ms"] // HOUR_MS
-        for hour in sorted(set(hours[is_final].tolist())):
-            is_selected = is_final & (hours == hour)
+        remaining = is_final.copy()
+        while remaining.any():
+            is_selected = remaining & (hours == hours[remaining.argmax()])
+            remaining &= ~is_selected
             indices = {
                 name: np.flatnonzero(is_selected & (classes == key)) for key, name in enumerate(PRIORITY_CLASSES)
             }
@@ -87,14 +89,15 @@ def count_decisions(block: Block) -> Batch:
     return Batch(DecisionCounts(int(times_ms.min()), int(times_ms.max()), {"unclassified": count}))
 
 
-def _build_records(block: Block) -> NDArray[Any]:
-    records = np.empty(len(block.decision_types), get_record_dtype(block.schema))
-    records["decision"], records["decision_type"] = block.get_records(), block.decision_types
-    records["time_ms"], records["model_probabilities"] = np.frombuffer(block.times_ms, "<i8"), np.nan
-    if block.is_final:
-        records["model_probabilities"] = np.frombuffer(block.model_probabilities, "<f4").reshape(len(records), 2, -1)
-        records["decision"]["flags"] &= 255 - DecisionFlag.PROVISIONAL  # A late hub answer was replaced by that record.
-    return records
+def _build_record_table(block: Block) -> NDArray[np.uint8]:
+    """Return the bytes of each row of `get_record_dtype`. NumPy copies those much faster than fields."""
+    row_count = len(block.decision_types)
+    probabilities = block.model_probabilities or np.full((row_count, 2, block.width), np.nan, "<f4").tobytes()
+    columns = block.records, block.times_ms, block.decision_types, probabilities
+    table = np.hstack([np.frombuffer(column, np.uint8).reshape(row_count, -1) for column in columns])
+    if block.is_final:  # The provisional record has replaced that of a late hub answer.
+        table.view(get_record_dtype(block.schema))["decision"]["flags"] &= 255 - DecisionFlag.PROVISIONAL
+    return table
 
 
 def _mark_rare_actions(action_counts: ActionCounts) -> NDArray[np.bool_]:

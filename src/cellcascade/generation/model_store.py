@@ -1,5 +1,7 @@
 """Models in a blob store. These functions block."""
 
+import hashlib
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -8,6 +10,7 @@ from cellcascade.model.format.tensors import assemble_model, collect_blobs, comp
 from cellcascade.model.spec import Model, ModelSpec
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
+from cellcascade.storage.disk import Disk
 
 COPY_SLICE_BYTES = 256 << 10
 
@@ -41,6 +44,21 @@ def copy_model(blobs: BlobStore, spec_ref: BlobRef, patched_model: Model | None 
     for ref, buffer in zip(missing_refs, allocate_buffers([ref.size_bytes for ref in missing_refs]), strict=True):
         copies[ref] = _copy_blob(blobs, ref, buffer)
     return assemble_model(spec, copies)
+
+
+def read_model(disk: Disk, spec_ref: BlobRef) -> Model:
+    """Like `copy_model`, for a process that is starting: it reads each file only once, and changes none."""
+    spec = load_spec(BlobStore(disk, is_archive=True), spec_ref)
+    refs = list(dict.fromkeys(spec.list_blobs()))
+    buffers = dict(zip(refs, allocate_buffers([ref.size_bytes for ref in refs]), strict=True))
+    for ref, buffer in buffers.items():
+        digest = hashlib.sha256()
+        for offset in range(0, ref.size_bytes, COPY_SLICE_BYTES):
+            digest.update(data := disk.read_file(f"blobs/{ref.sha256}", offset, COPY_SLICE_BYTES)[: len(buffer) - offset])
+            buffer[offset : offset + len(data)] = np.frombuffer(data, np.uint8)
+        if digest.hexdigest() != ref.sha256:
+            raise MissingBlobError(f"blob {ref.sha256} is corrupt")
+    return assemble_model(spec, {ref: buffer.data.toreadonly() for ref, buffer in buffers.items()})
 
 
 def list_model_blobs(blobs: BlobStore, spec_ref: BlobRef) -> list[BlobRef]:

@@ -75,6 +75,10 @@ class LinkBudget:
                 bucket.capacity = limit.burst_s * rate_bytes_per_s + limit.fixed_bytes
                 bucket.tokens = min(bucket.tokens, bucket.capacity - bucket.outstanding)
 
+    def is_over_capacity(self) -> bool:
+        """Return whether exchanges from before `set_limits` still exceed the capacity of a bucket."""
+        return any(bucket.outstanding > bucket.capacity for chain in self._chains for bucket in chain)
+
     def get_available_bytes(self, traffic_class: TrafficClass, now_s: float) -> int:
         """Return a size of request plus response that `reserve_bytes` accepts now."""
         self._refill_buckets(now_s)

@@ -1,6 +1,7 @@
 """How the budgets of a tower's link and of its hub's access link are divided."""
 
 from dataclasses import dataclass
+from enum import Enum, auto
 
 from cellcascade.config.fleet import Fleet, Hub
 from cellcascade.config.links import LinkSettings
@@ -36,13 +37,47 @@ def compute_handshake_bytes(settings: LinkSettings) -> int:
     return 1678 + 9 * (IPV6_TCP_HEADER_BYTES + settings.tunnel_overhead_bytes)
 
 
-def build_tower_limits(settings: LinkSettings) -> ClassLimits:
-    return {
+class BudgetPart(Enum):
+    """The part of a tower's budget that one process uses (journal/handover.md).
+
+    The rates and the capacities of SHARED and BORROWED add up to those of WHOLE.
+    """
+
+    WHOLE = auto()
+    SHARED = auto()
+    """The serving process has lent its transfers and key exchanges to a successor."""
+    BORROWED = auto()
+    """The successor opens its sessions and probes the workers."""
+    DRAINING = auto()
+    """The successor has taken over. Nothing is refilled, and the last rows use what is left."""
+    RESTARTED = auto()
+    """A lower sync rate leaves room for a DRAINING process, and for the late responses to one that has ended."""
+
+
+def build_tower_limits(settings: LinkSettings, part: BudgetPart = BudgetPart.WHOLE) -> ClassLimits:
+    limits = {
         TrafficClass.ESCALATION: ClassLimit(ESCALATION_SHARE, 0.25, 2 * settings.mtu_bytes),
         TrafficClass.CONTROL: ClassLimit(CONTROL_SHARE, 0.0, 3 * compute_control_bytes_per_machine(settings)),
         TrafficClass.HANDSHAKE: ClassLimit(0.01, 0.0, 3 * 2 * compute_handshake_bytes(settings)),
         TrafficClass.SYNC: ClassLimit(0.10, 0.12, 2 * settings.mtu_bytes),
     }
+    (escalation, _, handshake, sync), empty = limits.values(), ClassLimit(0.0, 0.0, 0)
+    match part:
+        case BudgetPart.SHARED:
+            limits |= {TrafficClass.HANDSHAKE: empty, TrafficClass.SYNC: empty}
+        case BudgetPart.BORROWED:
+            limits = {
+                TrafficClass.ESCALATION: ClassLimit(0.04, sync.burst_s, settings.mtu_bytes),
+                TrafficClass.CONTROL: ClassLimit(0.02, 0.0, settings.mtu_bytes),
+                TrafficClass.HANDSHAKE: handshake._replace(rate_share=0.05),
+                TrafficClass.SYNC: empty,
+            }
+        case BudgetPart.DRAINING:
+            limits = dict.fromkeys(limits, empty)
+            limits[TrafficClass.ESCALATION] = escalation._replace(rate_share=0.0, burst_s=sync.burst_s)
+        case BudgetPart.RESTARTED:
+            limits[TrafficClass.SYNC] = sync._replace(rate_share=sync.rate_share / 2)
+    return limits
 
 
 @dataclass(frozen=True)

@@ -35,8 +35,11 @@ from cellcascade.link.sockets import RECEIVE_BATCH_SIZE, bind_socket, receive_da
 from cellcascade.node.context import NodeContext
 from cellcascade.node.listen_host import select_listen_host
 
-SESSIONS_PER_TOWER = 2
-"""A tower's previous session stays valid, so that requests in flight survive a key renewal."""
+SESSIONS_PER_TOWER = 3
+"""Requests in flight survive a key renewal, and a tower has two processes during a handover.
+
+A further session replaces the least recently used one, so that failed successors do not end the serving one's.
+"""
 SESSION_CHECK_INTERVAL_S = 0.5
 CONTROL_POLL_INTERVAL_S = 0.025
 TRANSFER_POLL_INTERVAL_S = 0.004
@@ -48,6 +51,7 @@ class _Session:
     update: SessionUpdate
     certificate: PeerCertificate
     calls: CallServer
+    used_s: float
 
 
 class HubLink:
@@ -87,15 +91,15 @@ class HubLink:
     def _create_session(self, certificate: PeerCertificate) -> KeyGrant:
         is_guest = self._check_tower(certificate)
         tower_id = certificate.peer.node_id
-        existing = [update for update in self.list_sessions() if update.tower_id == tower_id]
+        existing = [session for session in self._sessions.values() if session.update.tower_id == tower_id]
         if len(existing) >= SESSIONS_PER_TOWER:
-            self._remove_session(existing[0])
+            self._remove_session(min(existing, key=lambda session: session.used_s).update)
         while (session_id := FORMAT_VERSION << 24 | secrets.randbits(24)) in self._sessions:
             pass
         grant = KeyGrant(session_id, secrets.token_bytes(32))
         update = SessionUpdate(session_id, tower_id, grant.secret, time.monotonic() + measure_raw_offset_s(), is_guest)
         calls = CallServer(self._tasks, partial(run_handler, self._router, self._context.log, certificate.peer))
-        self._sessions[session_id] = _Session(update, certificate, calls)
+        self._sessions[session_id] = _Session(update, certificate, calls, time.monotonic())
         self._publish_update(update)
         return grant
 
@@ -160,6 +164,7 @@ class HubLink:
         requests = self._table.open_requests(arrivals, now_s - MAX_LATENESS_S, measure_raw_offset_s())
         for request in requests:
             session, frame = self._sessions[request.session.session_id], request.payload
+            session.used_s = now_s
             if not frame or frame[0] == RequestKind.ECHO:
                 self._send_response(request, frame)
             elif len(frame) == HEARTBEAT_REQUEST.size and frame[0] == RequestKind.HEARTBEAT:

@@ -16,6 +16,7 @@ from cellcascade.config.links import MIN_IP_PACKET_BYTES, LinkSettings
 from cellcascade.link.budget.buckets import LinkBudget, NestedBudget, TrafficClass
 from cellcascade.link.budget.tower_budget import (
     GUEST_RATE_BYTES_PER_S,
+    BudgetPart,
     build_tower_limits,
     compute_control_bytes_per_machine,
 )
@@ -62,6 +63,7 @@ class LinkScheduler:
         now_s: float,
     ) -> None:
         self.budget = LinkBudget(build_tower_limits(settings), settings.budget_per_direction, rate_bytes_per_s, now_s)
+        self._budget_part = BudgetPart.WHOLE
         self.model = LinkModel(rate_bytes_per_s)
         self.losses = LossMonitor()
         self.mtu = PathMtu(MIN_IP_PACKET_BYTES + settings.tunnel_overhead_bytes, settings.mtu_bytes)
@@ -127,7 +129,11 @@ class LinkScheduler:
             self.settings = replace(self.settings, tunnel_overhead_bytes=overhead_bytes)
             self.datagram_overhead_bytes += change_bytes
             self.mtu = PathMtu(MIN_IP_PACKET_BYTES + overhead_bytes, self.settings.mtu_bytes)
-            self.budget.set_limits(build_tower_limits(self.settings), now_s)
+            self.set_budget_part(self._budget_part, now_s)
+
+    def set_budget_part(self, part: BudgetPart, now_s: float) -> None:
+        self._budget_part = part
+        self.budget.set_limits(build_tower_limits(self.settings, part), now_s)
 
     def list_live_machines(self) -> list[MachineState]:
         """Return the hub machines that have a session. The caller detects a slow or unresponsive one."""

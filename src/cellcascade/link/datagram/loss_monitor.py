@@ -27,19 +27,19 @@ class LossMonitor:
         self.policed_until_s = -math.inf
         """When the exchanges so far have passed at that rate."""
         self._unsettled: deque[Exchange] = deque()
-        self._lost_count, self._exchange_count = 0.0, 20.0
+        self.lost_count, self.exchange_count = 0.0, 20.0
         self._random_loss = self._loss_before_reduction = 0.0
         self._start_window(-math.inf)
 
     def get_loss_rate(self) -> float:
         """Return the share of exchanges that get no response. Few samples give a high estimate."""
-        return (self._lost_count + 1) / self._exchange_count
+        return (self.lost_count + 1) / self.exchange_count
 
     def is_lossless(self) -> bool:
-        return self._lost_count < 0.1 and self._exchange_count > _WINDOW_SAMPLE_COUNT
+        return self.lost_count < 0.1 and self.exchange_count > _WINDOW_SAMPLE_COUNT
 
     def has_random_loss(self) -> bool:
-        return self._lost_count > 1 and self.policed_bytes_per_s == math.inf
+        return self.lost_count > 1 and self.policed_bytes_per_s == math.inf
 
     def record_request(self, exchange: Exchange) -> None:
         self._unsettled.append(exchange)
@@ -62,9 +62,9 @@ class LossMonitor:
             lost_count: float = flow.loss_run_length * (flow.loss_run_length <= _MAX_LOSS_RUN)
             flow.loss_run_length = 0
             if exchange.is_worker_backlogged:  # Copies against its drops would sustain the backlog, so keep the ratio.
-                lost_count = self._lost_count / max(self._exchange_count - self._lost_count, 1)
-            self._lost_count = decay * self._lost_count + lost_count
-            self._exchange_count = decay * self._exchange_count + lost_count + 1
+                lost_count = self.lost_count / max(self.exchange_count - self.lost_count, 1)
+            self.lost_count = decay * self.lost_count + lost_count
+            self.exchange_count = decay * self.exchange_count + lost_count + 1
             if self._window_start_s == -math.inf:
                 self._start_window(exchange.sent_s)
             elif exchange.sent_s > self._window_start_s:

@@ -57,7 +57,7 @@ class SessionManager:
         self._credentials = credentials
         self._tls_context = credentials.get_client_context()
         self._scheduler = scheduler
-        self._mean_demand_bytes_per_s = self._peak_demand_bytes_per_s = 0.0
+        self.mean_demand_bytes_per_s = self.peak_demand_bytes_per_s = 0.0
         self._paths = paths
         self._on_session = on_session
         self._heartbeat_allowance_bytes = 0.0
@@ -113,7 +113,7 @@ class SessionManager:
     def _request_credit(self) -> None:
         """An idle standby has no lease. It will get about the rows that the home hub has had, so ask for that now."""
         assert self._home
-        self._peak_demand_bytes_per_s = max(self._peak_demand_bytes_per_s, self._home._peak_demand_bytes_per_s)
+        self.peak_demand_bytes_per_s = max(self.peak_demand_bytes_per_s, self._home.peak_demand_bytes_per_s)
         for machine in self._scheduler.list_live_machines():
             self._send_heartbeat(machine, time.monotonic())
 
@@ -158,8 +158,8 @@ class SessionManager:
         rate, scheduler.escalation_demand_bytes = scheduler.escalation_demand_bytes / HEARTBEAT_INTERVAL_S, 0
         if self._home:  # The home hub keeps the credit with which these rows can return.
             self._home._scheduler.escalation_demand_bytes += round(rate * HEARTBEAT_INTERVAL_S)
-        self._mean_demand_bytes_per_s += 0.1 * (rate - self._mean_demand_bytes_per_s)
-        self._peak_demand_bytes_per_s = max(rate, 0.9 * self._peak_demand_bytes_per_s)
+        self.mean_demand_bytes_per_s += 0.1 * (rate - self.mean_demand_bytes_per_s)
+        self.peak_demand_bytes_per_s = max(rate, 0.9 * self.peak_demand_bytes_per_s)
 
     def _update_rate(self, now_s: float) -> None:
         """Use the leases that stay valid until the next heartbeat, when this runs again.
@@ -217,7 +217,7 @@ class SessionManager:
             machine.session = None
             return
         is_syncing = self._scheduler.sync_call_count > 0
-        demand = Demand(int(self._mean_demand_bytes_per_s), int(self._peak_demand_bytes_per_s), is_syncing)
+        demand = Demand(int(self.mean_demand_bytes_per_s), int(self.peak_demand_bytes_per_s), is_syncing)
         exchange = self._scheduler.send_request(
             machine,
             CALL_CHANNEL,

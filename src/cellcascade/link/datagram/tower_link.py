@@ -5,8 +5,10 @@ import math
 import time
 from collections.abc import Callable
 
-from cellcascade.link.budget.buckets import TrafficClass
-from cellcascade.link.budget.tower_budget import MIN_TOWER_RATE_BYTES_PER_S
+import msgspec
+
+from cellcascade.link.budget.buckets import BUDGET_WINDOW_S, TrafficClass
+from cellcascade.link.budget.tower_budget import MIN_TOWER_RATE_BYTES_PER_S, BudgetPart
 from cellcascade.link.call_status import unwrap_result
 from cellcascade.link.datagram.call_scheduler import SEND_AHEAD_S, CallScheduler, ScheduledCall
 from cellcascade.link.datagram.envelope import EXCHANGE_ID_BYTES
@@ -20,6 +22,20 @@ from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import CallError, Priority, RejectedError, Transport, UnreachableError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.timer import Timer
+
+RESTARTED_TIME_S = 2 * BUDGET_WINDOW_S
+"""Covers each window that can contain bytes of the previous process, whose exchanges last up to 5.3 s."""
+
+
+class PathEstimates(msgspec.Struct, frozen=True):
+    """What a process has learned about the path to one hub, and its successor would need many rows to learn again."""
+
+    rates_bytes_per_s: tuple[float, float, float]
+    """Of the downlink, the uplink and a policer."""
+    loss_counts: tuple[float, float]
+    mtu_bytes: int
+    demands_bytes_per_s: tuple[float, float]
+    """A hub keeps one demand for each tower, so a successor that reported none would lower the serving one's credit."""
 
 
 class _HubConnection:
@@ -44,6 +60,22 @@ class _HubConnection:
         for slot in range(SLOT_COUNT):
             self.free_slots[TrafficClass.CONTROL if slot % 2 else TrafficClass.SYNC].put_nowait(slot)
 
+    def get_estimates(self) -> PathEstimates:
+        model, losses, sessions = self.scheduler.model, self.scheduler.losses, self.sessions
+        return PathEstimates(
+            (model.rate_bytes_per_s, model.uplink_bytes_per_s, losses.policed_bytes_per_s),
+            (losses.lost_count, losses.exchange_count),
+            self.scheduler.mtu.size_bytes,
+            (sessions.mean_demand_bytes_per_s, sessions.peak_demand_bytes_per_s),
+        )
+
+    def set_estimates(self, estimates: PathEstimates) -> None:
+        model, losses, sessions, mtu = self.scheduler.model, self.scheduler.losses, self.sessions, self.scheduler.mtu
+        model.rate_bytes_per_s, model.uplink_bytes_per_s, losses.policed_bytes_per_s = estimates.rates_bytes_per_s
+        losses.lost_count, losses.exchange_count = estimates.loss_counts
+        mtu.size_bytes = min(max(estimates.mtu_bytes, mtu.min_bytes), mtu.max_bytes)
+        sessions.mean_demand_bytes_per_s, sessions.peak_demand_bytes_per_s = estimates.demands_bytes_per_s
+
 
 class TowerLink(Transport):
     chunk_bytes = CHUNK_BYTES
@@ -62,6 +94,7 @@ class TowerLink(Transport):
         self._standby = _HubConnection(context, credentials, standby, self._sockets, self._send_frames, self._home)
         self._hubs = self._home, self._standby
         self._timer = Timer(self._send_frames)
+        self._budget_timer = Timer(lambda: self.set_budget_part(BudgetPart.WHOLE))
         self._send_s = math.inf
         self._polls_sending = self._has_reader = self._is_running = False
 
@@ -74,6 +107,25 @@ class TowerLink(Transport):
             self._is_running = False
             self.set_polled(True, True)
             self._sockets.close()
+
+    def set_budget_part(self, part: BudgetPart) -> None:
+        """RESTARTED becomes WHOLE after RESTARTED_TIME_S."""
+        now_s = time.monotonic()
+        for hub in self._hubs:
+            hub.scheduler.set_budget_part(part, now_s)
+        self._budget_timer.set_time(now_s + RESTARTED_TIME_S if part is BudgetPart.RESTARTED else math.inf)
+
+    def is_within_budget_part(self) -> bool:
+        for hub in self._hubs:
+            hub.scheduler.expire_exchanges(time.monotonic())
+        return not self.scheduler.budget.is_over_capacity()
+
+    def list_estimates(self) -> list[PathEstimates]:
+        return [hub.get_estimates() for hub in self._hubs]
+
+    def set_estimates(self, estimates: list[PathEstimates]) -> None:
+        for hub, item in zip(self._hubs, estimates, strict=True):
+            hub.set_estimates(item)
 
     def list_live_machines(self) -> tuple[str, ...]:
         return tuple(machine.machine_id for hub in self._hubs for machine in hub.scheduler.list_live_machines())

@@ -64,6 +64,15 @@ class HubRouter:
     def has_pending_rows(self) -> bool:
         return self._home.has_pending_rows() or (self._standby is not None and self._standby.has_pending_rows())
 
+    def list_ready_workers(self, now_s: float) -> list[tuple[str, int]]:
+        """Return the machine ID and the channel of each responsive worker of either hub that has the generation."""
+        return [
+            (worker.machine.machine_id, worker.channel)
+            for escalator in filter(None, (self._home, self._standby))
+            for worker in escalator.selector.candidates
+            if worker.is_ready and worker.machine.is_responsive(now_s)
+        ]
+
     def get_deadline_s(self) -> float:
         standby = self._get_standby()
         return min(self._home.get_deadline_s(), standby.get_deadline_s() if standby else math.inf)

@@ -17,7 +17,7 @@ from cellcascade.errors import InputError
 from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.manifest import Manifest, ModelRef, Signed
 from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs
-from cellcascade.generation.model_store import copy_model, list_model_blobs, save_model
+from cellcascade.generation.model_store import copy_model, list_model_blobs, read_model, save_model
 from cellcascade.generation.signing import decode_signed
 from cellcascade.generation.transfer import BlobUnavailableError, PeerSource
 from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
@@ -84,6 +84,8 @@ class TowerGenerationSync:
         """The keys of `_recent_models` whose files were deleted because the disk was full."""
         self._patched_model: Model | None = None
         """The result of the last download, kept until the next activation so that it need not be read again."""
+        self.is_superseded = False
+        """Set once a successor serves the active generation. This process then activates no other."""
 
     async def run(self) -> None:
         await self._store.load_manifests()
@@ -95,6 +97,16 @@ class TowerGenerationSync:
             tasks.create_task(self._collections.run())
             tasks.create_task(self._install_generations())
             tasks.create_task(self._poller.run())
+
+    def get_active_manifest(self) -> Signed | None:
+        return self._store.signed_manifests.get(self._state.get_active())
+
+    def preload_generation(self, signed: Signed) -> tuple[Manifest, Model]:
+        """Before `run`, read a generation that an earlier process has activated. This blocks, and changes no file."""
+        manifest = self._store.add_manifest(signed)
+        self._state.handle_stored_activations(0, manifest.number)
+        self._recent_models = {manifest.tower.spec: read_model(self._context.disk, manifest.tower.spec)}
+        return manifest, self._recent_models[manifest.tower.spec]
 
     def is_downloading(self) -> bool:
         return self._fetcher.remaining_bytes > 0
@@ -284,6 +296,8 @@ class TowerGenerationSync:
                 await self._recorder.make_records_current(number)
         if number > self._watermark_number:
             await self._write_activation(self._store.signed_manifests[number])
+        if self.is_superseded:
+            await asyncio.Future()
         if self._state.phase is Phase.SERVING:
             self._previous_spec = None
         self._state.handle_activation(number)

@@ -1,0 +1,1 @@
+"""Replaces a running tower process without losing a request (docs/restarts.md)."""

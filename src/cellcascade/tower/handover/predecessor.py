@@ -1,0 +1,182 @@
+"""The serving process's side of a handover. Until it sends Commit, no failure of the successor affects a request."""
+
+import asyncio
+import contextlib
+import math
+import os
+import socket
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from cellcascade.errors import InputError
+from cellcascade.link.budget.tower_budget import BudgetPart
+from cellcascade.node.service_manager import announce_main_process, store_socket
+from cellcascade.tower.api.client_listener import bind_unix_socket
+from cellcascade.tower.components import Tower
+from cellcascade.tower.handover.channel import (
+    Channel,
+    Commit,
+    DataLock,
+    Grant,
+    Offer,
+    Refusal,
+    Status,
+    TowerState,
+    Transfer,
+)
+
+PREPARATION_TIMEOUT_S = 80.0
+"""From the successor's start until its takeover. It is below the 90 s that systemd allows a reload."""
+SESSION_TIMEOUT_S = 10.0
+"""After this long, a successor need not reach all the workers that the serving process reaches, but only one."""
+DRAIN_TIMEOUT_S = 5.0
+"""A connection whose HTTP request is still incomplete this long after the takeover is closed."""
+EXIT_TIMEOUT_S = 1.0
+_POLL_INTERVAL_S = 0.002
+_STORE_BUFFER_BYTES = 4 << 20
+
+
+class Predecessor:
+    def __init__(self, towers: dict[str, Tower], path: Path) -> None:
+        self._towers = towers
+        self._path = path
+        self._log = towers[min(towers)].context.log
+        self._lent_s = math.inf
+        """When this process began to leave a part of the budget to the current successor."""
+        self._successor: Channel | None = None
+        """Set by the commit."""
+
+    async def wait_for_takeover(self) -> None:
+        """Return once a successor serves. The caller must then run `release_sockets` and exit."""
+        loop = asyncio.get_running_loop()
+        with bind_unix_socket(self._path) as listener:
+            self._path.chmod(0o600)
+            while self._successor is None:
+                try:
+                    channel = Channel((await loop.sock_accept(listener))[0])
+                except OSError:
+                    await asyncio.sleep(EXIT_TIMEOUT_S)
+                    continue
+                loop.add_reader(listener.fileno(), _refuse_connection, listener)
+                try:
+                    await self._serve_successor(channel)
+                finally:
+                    loop.remove_reader(listener.fileno())
+                    if self._successor is None:
+                        channel.close()
+
+    async def release_sockets(self) -> None:
+        """Pass the sockets to the successor or, through systemd, to the unit's next process, if either is possible."""
+        if (channel := self._successor or self._open_store()) is None:
+            return
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(DRAIN_TIMEOUT_S), asyncio.TaskGroup() as tasks:
+                for tower_id, tower in self._towers.items():
+                    send_state = partial(_send_state, channel, tower_id)
+                    tasks.create_task(tower.release_connections(send_state, can_forward=channel is self._successor))
+        if channel is self._successor:
+            await _wait_until(lambda: not channel.has_unsent_messages(), DRAIN_TIMEOUT_S)
+            channel.socket.detach()  # Only the exit closes it, which tells the successor that it owns the disk.
+
+    async def _serve_successor(self, channel: Channel) -> None:
+        self._log.emit_event("handover_started", successor_pid=channel.peer_pid)
+        try:
+            if channel.peer_user_id != os.geteuid():
+                raise InputError(f"the successor runs as user {channel.peer_user_id}; expected {os.geteuid()}")
+            async with asyncio.timeout(PREPARATION_TIMEOUT_S):
+                while self._successor is None:
+                    status, _ = await channel.receive_message()
+                    if not isinstance(status, Status) or status.generations.keys() != self._towers.keys():
+                        raise InputError(f"the successor must run the towers {', '.join(self._towers)}")
+                    await self._answer_status(channel, status)
+        except (EOFError, InputError, OSError) as error:
+            reason = str(error) or f"the successor was not ready within {PREPARATION_TIMEOUT_S:g} s"
+            self._log.emit_event("handover_failed", "error", reason=reason)
+            await _end_successor(channel, reason)
+            if self._lent_s < math.inf:
+                self._lent_s = math.inf
+                self._set_budget_part(BudgetPart.RESTARTED)
+
+    async def _answer_status(self, channel: Channel, status: Status) -> None:
+        towers, now_s = self._towers, asyncio.get_running_loop().time()
+        if status.generations != {key: tower.get_generation() for key, tower in towers.items()}:
+            manifests = {key: tower.sync.get_active_manifest() for key, tower in towers.items()}
+            channel.send_message(Offer({key: signed for key, signed in manifests.items() if signed}))
+            return
+        if self._lent_s == math.inf:
+            self._lent_s = now_s
+            self._set_budget_part(BudgetPart.SHARED)
+            await _wait_until(lambda: all(tower.link.is_within_budget_part() for tower in towers.values()))
+        elif self._is_successor_connected(status, is_overdue=now_s > self._lent_s + SESSION_TIMEOUT_S):
+            self._commit_handover(channel)
+            return
+        channel.send_message(Grant({key: tower.link.list_estimates() for key, tower in towers.items()}))
+
+    def _is_successor_connected(self, status: Status, is_overdue: bool) -> bool:
+        for tower_id, tower in self._towers.items():
+            expected, actual = set(tower.service.list_ready_workers()), set(status.ready_workers.get(tower_id, ()))
+            if not (expected <= actual or (is_overdue and actual)):
+                return False
+        return True
+
+    def _commit_handover(self, channel: Channel) -> None:
+        """This does not suspend, so the successor's generations are still the active ones."""
+        towers = self._towers
+        for tower_id, tower in towers.items():
+            _send_state(channel, tower_id, DataLock(), tower.directories.lock_descriptor)
+            tower.share_listeners(partial(_send_state, channel, tower_id))
+        channel.send_message(Commit({key: tower.service.arrival_clock.is_started() for key, tower in towers.items()}))
+        if channel.is_broken:
+            raise EOFError("the other process has ended")
+        self._successor = channel
+        announce_main_process(channel.peer_pid)
+        self._set_budget_part(BudgetPart.DRAINING)
+        for tower in towers.values():
+            tower.sync.is_superseded = True
+        self._log.emit_event("handover_committed", successor_pid=channel.peer_pid)
+
+    def _open_store(self) -> Channel | None:
+        """Return a channel whose messages wait in the kernel until the unit's next process reads them."""
+        sender, receiver = socket.socketpair()
+        with receiver:
+            if not store_socket(receiver):
+                sender.close()
+                return None
+        sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _STORE_BUFFER_BYTES)
+        channel = Channel(sender)
+        for tower_id, tower in self._towers.items():
+            tower.share_listeners(partial(_send_state, channel, tower_id))
+        return channel
+
+    def _set_budget_part(self, part: BudgetPart) -> None:
+        for tower in self._towers.values():
+            tower.link.set_budget_part(part)
+
+
+def _send_state(channel: Channel, tower_id: str, state: TowerState, descriptor: int | None = None) -> None:
+    channel.send_message(Transfer(tower_id, state), descriptor)
+
+
+def _refuse_connection(listener: socket.socket) -> None:
+    with contextlib.suppress(OSError), contextlib.closing(Channel(listener.accept()[0])) as channel:
+        channel.send_message(Refusal("another handover is in progress"))
+
+
+async def _end_successor(channel: Channel, reason: str) -> None:
+    """Return once the successor can no longer use its part of the budget."""
+    channel.send_message(Refusal(reason))
+    try:
+        async with asyncio.timeout(EXIT_TIMEOUT_S):
+            while await asyncio.get_running_loop().sock_recv(channel.socket, 1 << 16):
+                pass
+    except TimeoutError:
+        channel.kill_peer()
+    except ConnectionError:
+        pass
+
+
+async def _wait_until(is_met: Callable[[], bool], timeout_s: float = math.inf) -> None:
+    end_s = asyncio.get_running_loop().time() + timeout_s
+    while not is_met() and asyncio.get_running_loop().time() < end_s:
+        await asyncio.sleep(_POLL_INTERVAL_S)

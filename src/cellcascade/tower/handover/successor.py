@@ -1,0 +1,101 @@
+"""The new process's side of a handover. It reads no request before the Commit, and writes no file in this module."""
+
+import asyncio
+import contextlib
+import os
+from pathlib import Path
+
+from cellcascade.errors import InputError
+from cellcascade.generation.manifest import Signed
+from cellcascade.link.budget.tower_budget import BudgetPart
+from cellcascade.node.takeover import Launch
+from cellcascade.tower.components import Tower
+from cellcascade.tower.handover.channel import Channel, Commit, DataLock, Grant, Offer, Refusal, Status, Transfer
+from cellcascade.tower.handover.predecessor import DRAIN_TIMEOUT_S, PREPARATION_TIMEOUT_S
+
+_STATUS_INTERVAL_S = 0.05
+_PREDECESSOR_EXIT_TIMEOUT_S = 3 * DRAIN_TIMEOUT_S
+_STORED_SOCKETS_TIMEOUT_S = 2.0
+"""Requests on stored sockets wait this long for the generation, and then get NOT_READY."""
+
+
+class Successor:
+    def __init__(self, towers: dict[str, Tower], launch: Launch) -> None:
+        self._towers = towers
+        self._launch = launch
+        self._log = towers[min(towers)].context.log
+
+    async def take_over(self, channel: Channel) -> bool:
+        """Return once the predecessor has exited: True if it had committed. Raise InputError if it keeps serving."""
+        try:
+            async with asyncio.timeout(PREPARATION_TIMEOUT_S):
+                commit = await self._prepare_takeover(channel)
+        except TimeoutError:
+            raise InputError(f"the running process did not hand over within {PREPARATION_TIMEOUT_S:g} s") from None
+        except EOFError:
+            if self._launch.report_success:  # The service manager restarts the unit, and would end this process.
+                raise InputError("the running process ended before the handover") from None
+            self._log.emit_event("handover_failed", "warning", reason="the running process has ended")
+            self._launch.stop_yielding()
+            return False
+        for tower_id, tower in self._towers.items():
+            tower.take_over_decisions(commit.has_arrival_clock[tower_id])
+        self._launch.start_serving()
+        self._log.emit_event("takeover_started", predecessor_pid=channel.peer_pid)
+        # A predecessor that hangs would keep this process from following a rollback.
+        timer = asyncio.get_running_loop().call_later(_PREDECESSOR_EXIT_TIMEOUT_S, channel.kill_peer)
+        await self._receive_transfers(channel)
+        timer.cancel()
+        return True
+
+    async def adopt_stored_sockets(self, channel: Channel) -> None:
+        for tower in self._towers.values():
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(tower.is_serving.wait(), _STORED_SOCKETS_TIMEOUT_S)
+        with contextlib.suppress(InputError):  # The kernel closes the sockets of another protocol version.
+            await self._receive_transfers(channel)
+
+    async def _prepare_takeover(self, channel: Channel) -> Commit:
+        towers = self._towers
+        while True:
+            for tower in towers.values():
+                tower.directories.check_credentials()
+            generations = {key: tower.get_generation() for key, tower in towers.items()}
+            channel.send_message(Status(generations, {key: tower.probe_workers() for key, tower in towers.items()}))
+            while isinstance((received := await channel.receive_message())[0], Transfer):
+                await self._handle_transfer(received[0], received[1])
+            match received[0]:
+                case Offer(manifests):
+                    await self._load_generations(manifests)
+                case Grant(estimates):
+                    self._launch.stop_yielding()
+                    for tower_id, tower in towers.items():
+                        tower.link.set_budget_part(BudgetPart.BORROWED)
+                        tower.link.set_estimates(estimates[tower_id])
+                        tower.may_use_link.set()
+                    await asyncio.sleep(_STATUS_INTERVAL_S)
+                case Commit() as commit:
+                    return commit
+                case Refusal(reason):
+                    raise InputError(f"the running process refused the handover: {reason}")
+
+    async def _load_generations(self, manifests: dict[str, Signed]) -> None:
+        for tower_id, signed in manifests.items():
+            try:
+                await self._towers[tower_id].preload_generation(signed)
+            except Exception as error:  # The errors of ONNX Runtime have no narrower common base.
+                raise InputError(f"cannot load the active generation of {tower_id}: {error}") from error
+
+    async def _receive_transfers(self, channel: Channel) -> None:
+        with contextlib.closing(channel), contextlib.suppress(EOFError):
+            while True:
+                message, descriptor = await channel.receive_message()
+                if isinstance(message, Transfer) and message.tower_id in self._towers:
+                    await self._handle_transfer(message, descriptor)
+
+    async def _handle_transfer(self, transfer: Transfer, descriptor: int | None) -> None:
+        tower = self._towers[transfer.tower_id]
+        if isinstance(transfer.state, DataLock):
+            tower.directories.lock_descriptor = descriptor
+        else:
+            await tower.adopt_state(transfer.state, descriptor)

@@ -41,7 +41,15 @@ ROLE_LAYERS = {
         {"policy"},
         {"fleet_status", "polling", "relay", "heap_trimmer", "http_server"},
     ],
-    "tower": [{"daemon"}, {"api", "generations"}, {"decisions"}, {"escalation", "deltas"}, {"row"}],
+    "tower": [
+        {"process"},
+        {"handover"},
+        {"daemon"},
+        {"api", "generations"},
+        {"decisions"},
+        {"escalation", "deltas"},
+        {"row"},
+    ],
     "hub": [{"daemon"}, {"deltas", "escalation", "generations"}, {"topology", "coalescer"}],
 }
 

@@ -19,7 +19,7 @@ def test_a_job_gets_three_quarters_of_the_spare_cpu_although_its_parent_preempts
     monkeypatch.setattr(pacing, "signal", signal)
     monkeypatch.setattr(pacing, "select", mock.Mock(select=sleep_with_overshoot))
     monkeypatch.setattr(pacing, "_set_policy", lambda policy: True)
-    with pacing.Pacer(core_count=1).limit_cpu():
+    with pacing.Pacer(1, pid=1, on_process_exit=pytest.fail).limit_cpu():
         _, handle_alarm = signal.signal.call_args.args
         for _ in range(2000):
             clock.cpu_s += 0.001

@@ -5,6 +5,10 @@ from cellcascade.config.fleet import Fleet, Role
 CORE_CPU_COUNT = 4
 ARCHIVE_DIRECTORY = "/var/lib/cellcascade-archive"
 
+COMMAND = """\
+/opt/cellcascade/bin/cellcascade {role} --id %i --fleet /etc/cellcascade/fleet.toml \\
+    --credentials /etc/cellcascade/credentials --data /var/lib/cellcascade $WATERMARK_OPTION"""
+
 UNIT_TEMPLATE = """\
 [Unit]
 Description=cellcascade {role} %i
@@ -14,10 +18,9 @@ StartLimitIntervalSec=0
 
 [Service]
 User=cellcascade
-ExecStart=/opt/cellcascade/bin/cellcascade {role} --id %i --fleet /etc/cellcascade/fleet.toml \\
-    --credentials /etc/cellcascade/credentials --data /var/lib/cellcascade $WATERMARK_OPTION{archive_option}
+ExecStart={command}{archive_option}
 Restart=always
-RestartSec=1
+RestartSec={restart_delay}
 # Only the main process receives SIGTERM. It drains, and then stops its children.
 KillMode=mixed
 # The daemon replaces a child process that the kernel kills for lack of memory.
@@ -43,6 +46,14 @@ ReadWritePaths=/etc/cellcascade/credentials/%i
 {role_settings}
 [Install]
 WantedBy=multi-user.target
+"""
+
+TOWER_SETTINGS = f"""\
+# A reload starts a new process, which takes over from the running one and becomes the main process.
+ExecReload={COMMAND.format(role=Role.TOWER)} --detach
+NotifyAccess=all
+# A restart leaves no time with two processes, so systemd holds the sockets in between.
+FileDescriptorStoreMax=1
 """
 
 ARCHIVE_SETTINGS = f"""\
@@ -77,9 +88,11 @@ def render_units(fleet: Fleet) -> dict[str, str]:
     return {
         f"cellcascade-{role}@.service": UNIT_TEMPLATE.format(
             role=role,
+            command=COMMAND.format(role=role),
+            restart_delay="10ms" if role is Role.TOWER else "1",
             cpu_percent=100 * cpu_count,
             archive_option=" $ARCHIVE_OPTION" if role is Role.CORE else "",
-            role_settings={Role.CORE: ARCHIVE_SETTINGS, Role.HUB: GPU_SETTINGS}.get(role, ""),
+            role_settings={Role.CORE: ARCHIVE_SETTINGS, Role.HUB: GPU_SETTINGS, Role.TOWER: TOWER_SETTINGS}[role],
         )
         for role, cpu_count in cpu_counts.items()
     }

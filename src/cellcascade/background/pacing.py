@@ -1,4 +1,4 @@
-"""Limits the CPU use of the background process.
+"""Limits the CPU use of the background process, and of a successor while it loads.
 
 It shares a quota with the tower, and the kernel suspends both processes when that is exhausted. A timer signal
 interrupts the running job, so that no job, library or trainer plug-in needs to pause by itself.
@@ -10,7 +10,7 @@ import os
 import select
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 _NICE_INCREMENT = 10
@@ -45,15 +45,16 @@ def _can_leave_idle_policy() -> bool:
 
 
 class Pacer:
-    """Gives this process a share of the CPU time that its parent leaves of `core_count` cores.
+    """Gives this process a share of the CPU time that the tower process `pid` leaves of `core_count` cores.
 
-    It runs under SCHED_IDLE, so that the parent preempts it at once, except after a saturated CPU has starved it.
+    It runs under SCHED_IDLE, so that the tower preempts it at once, except after a saturated CPU has starved it.
     """
 
-    def __init__(self, core_count: float) -> None:
+    def __init__(self, core_count: float, pid: int, on_process_exit: Callable[[], None]) -> None:
         self._core_count = core_count
-        self._parent_clock = ~os.getppid() << 3 | 2  # What clock_getcpuclockid(3) returns on Linux.
-        self._parent_sample = time.monotonic(), time.clock_gettime(self._parent_clock)
+        self._on_process_exit = on_process_exit
+        self._tower_clock = ~pid << 3 | 2  # What clock_getcpuclockid(3) returns on Linux.
+        self._tower_sample = time.monotonic(), time.clock_gettime(self._tower_clock)
         self._cpu_share = _SPARE_CPU_SHARE * core_count
         self._last_cpu_s = 0.0
         self._pause_end_s = 0.0
@@ -75,7 +76,7 @@ class Pacer:
             self._charge_cpu_time()
 
     def _charge_cpu_time(self) -> None:
-        """Time for which the parent has preempted this process counts as a pause."""
+        """Time for which the tower has preempted this process counts as a pause."""
         start_cpu_s, self._last_cpu_s = self._last_cpu_s, time.thread_time()
         duration_s = (self._last_cpu_s - start_cpu_s) / self._cpu_share
         self._pause_end_s = max(self._pause_end_s, self._resume_s - _SLICE_S) + duration_s
@@ -83,7 +84,9 @@ class Pacer:
     def _handle_alarm(self, *_: object) -> None:
         if not self._is_active:
             return
-        self._update_share()
+        if not self._update_share():
+            self._on_process_exit()
+            return
         self._charge_cpu_time()
         if (now_s := time.monotonic()) > self._resume_s + _STARVATION_DELAY_S:
             self._raised_until_s = max(self._raised_until_s, now_s + _RAISED_PRIORITY_S)
@@ -93,12 +96,14 @@ class Pacer:
             select.select([], [], [], self._resume_s - now_s)  # `time.sleep` fails under libfaketime.
         signal.setitimer(signal.ITIMER_REAL, _SLICE_S)
 
-    def _update_share(self) -> None:
-        start_s, start_cpu_s = self._parent_sample
+    def _update_share(self) -> bool:
+        """Return False if the tower has ended."""
+        start_s, start_cpu_s = self._tower_sample
         if (now_s := time.monotonic()) >= start_s + _LOAD_WINDOW_S:
             try:
-                cpu_s = time.clock_gettime(self._parent_clock)
-            except OSError:  # The tower has ended, and its successor may already use the data directory.
-                os._exit(0)
+                cpu_s = time.clock_gettime(self._tower_clock)
+            except OSError:
+                return False
             spare_cores = self._core_count - (cpu_s - start_cpu_s) / (now_s - start_s)
-            self._parent_sample, self._cpu_share = (now_s, cpu_s), max(_SPARE_CPU_SHARE * spare_cores, _MIN_CPU_SHARE)
+            self._tower_sample, self._cpu_share = (now_s, cpu_s), max(_SPARE_CPU_SHARE * spare_cores, _MIN_CPU_SHARE)
+        return True

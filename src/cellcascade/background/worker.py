@@ -4,6 +4,7 @@ import contextlib
 import contextvars
 import heapq
 import inspect
+import os
 import select
 import signal
 import socket
@@ -92,7 +93,9 @@ def serve_jobs(descriptor: int, core_count: float) -> None:
     with contextlib.suppress(OSError):  # If training exhausts the memory, the kernel kills this process first.
         Path("/proc/self/oom_score_adj").write_text("1000")
     with contextlib.suppress(ConnectionError):
-        _Worker(Channel(socket.socket(fileno=descriptor)), Pacer(core_count)).run_jobs()
+        # Once the tower has ended, its successor may already use the data directory.
+        pacer = Pacer(core_count, os.getppid(), on_process_exit=lambda: os._exit(0))
+        _Worker(Channel(socket.socket(fileno=descriptor)), pacer).run_jobs()
 
 
 if __name__ == "__main__":

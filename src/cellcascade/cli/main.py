@@ -5,7 +5,7 @@ import io
 import os
 import sys
 
-from cellcascade.errors import InputError
+from cellcascade.errors import CallError, InputError
 
 DAEMON_HELP = {
     "tower": "Run one or more towers: answer decisions, escalate, train and follow generations.",
@@ -19,14 +19,12 @@ def main() -> None:
     os.environ.setdefault("OMP_NUM_THREADS", "1")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
-    from cellcascade.link.rpc import CallError
-
     try:
         # Typer and Rich would add about 10 MB to each tower, so daemons parse their arguments without them.
         if sys.argv[1:] and sys.argv[1] in DAEMON_HELP:
-            from cellcascade.cli.daemons import run_daemon
+            from cellcascade.cli.launch import launch_daemon
 
-            run_daemon(sys.argv[1], DAEMON_HELP[sys.argv[1]], sys.argv[2:])
+            launch_daemon(sys.argv[1], DAEMON_HELP[sys.argv[1]], sys.argv[2:])
         else:
             if isinstance(sys.stdout, io.TextIOWrapper):  # Users' names and labels may not fit the locale.
                 sys.stdout.reconfigure(errors="backslashreplace")

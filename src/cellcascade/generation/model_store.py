@@ -54,7 +54,9 @@ def read_model(disk: Disk, spec_ref: BlobRef) -> Model:
     for ref, buffer in buffers.items():
         digest = hashlib.sha256()
         for offset in range(0, ref.size_bytes, COPY_SLICE_BYTES):
-            digest.update(data := disk.read_file(f"blobs/{ref.sha256}", offset, COPY_SLICE_BYTES)[: len(buffer) - offset])
+            digest.update(
+                data := disk.read_file(f"blobs/{ref.sha256}", offset, COPY_SLICE_BYTES)[: len(buffer) - offset]
+            )
             buffer[offset : offset + len(data)] = np.frombuffer(data, np.uint8)
         if digest.hexdigest() != ref.sha256:
             raise MissingBlobError(f"blob {ref.sha256} is corrupt")

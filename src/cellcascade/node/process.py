@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
-import fcntl
 import gc
-import os
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,8 +13,6 @@ from cellcascade.config.fleet import Fleet, load_fleet
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
-from cellcascade.storage.file_disk import FileDisk
-from cellcascade.storage.spare_file_disk import SpareFileDisk
 
 FLEET_POLL_INTERVAL_S = 1.0
 
@@ -49,27 +45,6 @@ async def drain_before_cancel(node: Coroutine[None, None, None], drain: Callable
                 await task
 
 
-def open_data_directory(directory: Path) -> FileDisk:
-    """Exclude other users, because deltas hold clients' rows, and other daemons, until this process exits."""
-    disk = FileDisk(directory)
-    directory.chmod(0o700)
-    try:
-        fcntl.flock(os.open(directory, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError as error:
-        raise InputError(f"another process is already running with the data directory {directory}") from error
-    disk.delete_temporary_files()
-    return disk
-
-
-def open_watermark_directory(directory: Path) -> FileDisk:
-    """Exclude the daemon's group, whose members are the clients. A file system without modes refuses the change."""
-    directory.parent.mkdir(mode=0o755, parents=True, exist_ok=True)
-    disk = SpareFileDisk(directory)
-    with contextlib.suppress(PermissionError):
-        directory.chmod(0o700)
-    return disk
-
-
 def disable_huge_pages() -> None:
     """Use only small pages. Clearing a huge page can occupy a CPU for milliseconds, and cannot be preempted."""
     ctypes.CDLL(None).prctl(_PR_SET_THP_DISABLE, *map(ctypes.c_ulong, (1, 0, 0, 0)))
@@ -88,6 +63,7 @@ def limit_collection_pauses(node_count: int) -> None:
     times as often, so its threshold grows to keep the frequency of a single node (journal/tracing-stalls.md).
     """
     gc.freeze()
+    gc.enable()
     young_threshold, middle_threshold, full_threshold = gc.get_threshold()
     gc.set_threshold(young_threshold, middle_threshold, full_threshold * node_count)
 

@@ -23,6 +23,8 @@ class Launch:
     """Set in a detached process. It ends the command that has started it."""
     stop_yielding: Callable[[], None] = lambda: None
     """Ends the limit on the CPU time of a successor."""
+    start_serving: Callable[[], None] = lambda: None
+    """Gives the process the priorities of one that answers requests."""
 
 
 def get_handover_path(run_directory: Path, tower_ids: list[str]) -> Path:
@@ -50,7 +52,7 @@ def connect_predecessor(path: Path) -> socket.socket | None:
 
 
 def detach_process() -> Callable[[], None]:
-    """Continue as an orphan, which systemd adopts. The caller exits with 0 once the result is called, or else with 1."""
+    """Continue as an orphan, which systemd adopts. The command exits with 0 once the result is called, else 1."""
     reader, writer = socket.socketpair()
     if os.fork():
         writer.close()

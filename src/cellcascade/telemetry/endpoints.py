@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import socket
 import time
 import zlib
 from collections.abc import Awaitable, Callable, Iterable
@@ -17,7 +18,7 @@ from aiohttp.typedefs import Handler
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
 from cellcascade.telemetry.metrics import CONTENT_TYPE, Sample, format_samples, list_node_samples
-from cellcascade.telemetry.sliced_reader import ReadClock, SlicedReader
+from cellcascade.telemetry.sliced_reader import HttpConnectionState, ReadClock, SlicedReader
 
 MAX_REQUEST_BYTES = 1 << 20
 MAX_CONNECTION_COUNT = 1024
@@ -25,8 +26,14 @@ MAX_CONNECTION_COUNT = 1024
 IDLE_TIMEOUT_S = 120.0
 BIND_RETRY_INTERVAL_S = 10.0
 _SHUTDOWN_TIMEOUT_S = 0.1
+_RELEASE_INTERVAL_S = 0.001
 _DISABLED_LOGGER = logging.Logger(__name__, logging.CRITICAL)
 """aiohttp would log a traceback for each malformed request."""
+
+
+class HttpListenerState(msgspec.Struct, tag=True):
+    host: str
+    port: int
 
 
 class HttpError(Exception):
@@ -83,53 +90,105 @@ class HttpEndpoints:
         self._get_time_ns = get_time_ns
         self._read_clock = read_clock
         self._last_active_s: dict[web.RequestHandler, float] = {}
+        node = context.fleet.get_node(context.node_id)
+        self._address = HttpListenerState(node.http_host, node.http_port)
+        self._runner: web.AppRunner | None = None
+        self._inherited_listeners: list[socket.socket] = []
+        self._servers: list[asyncio.Server] = []
 
     async def run(self) -> None:
         """Serve until cancelled. A port that is in use is retried, because it must not stop the node's other work."""
-        node = self._context.fleet.get_node(self._context.node_id)
-        while node.http_port:
-            try:
-                await self._serve_port(node.http_host, node.http_port)
-            except OSError as error:
-                self._context.log.emit_event("http_listen_failed", "error", error=str(error))
-                self._context.conditions["http_listen_failed"] = str(error)
-            await asyncio.sleep(BIND_RETRY_INTERVAL_S)
-        await asyncio.Future()
-
-    async def _serve_port(self, host: str, port: int) -> None:
-        def accept_connection() -> SlicedReader:
-            assert runner.server is not None
-            if len(self._last_active_s) >= MAX_CONNECTION_COUNT:
-                self._close_idle_connections(time.monotonic())
-            self._last_active_s[connection := runner.server()] = time.monotonic()
-            on_close = partial(self._last_active_s.pop, connection, None)
-            return SlicedReader(connection, on_close, self._get_time_ns, self._read_clock)
-
-        loop = asyncio.get_running_loop()
-        application = web.Application(client_max_size=MAX_REQUEST_BYTES)
-        application.add_routes(
-            web.route(route.method, route.path, partial(self._call_handler, route.handler)) for route in self._routes
-        )
-        runner = web.AppRunner(
-            application,
-            access_log=None,
-            auto_decompress=False,
-            logger=_DISABLED_LOGGER,
-            shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
-        )
-        await runner.setup()
-        assert runner.server is not None
-        runner.server.request_factory = partial(_create_request, runner.server.request_factory)
-        runner.server.request_handler = partial(_handle_request, runner.server.request_handler)
+        if not self._address.port:
+            await asyncio.Future()
+        runner = await self.prepare_application()
         try:
-            server = await loop.create_server(accept_connection, host, port, backlog=MAX_CONNECTION_COUNT)
-            self._context.conditions.pop("http_listen_failed", None)
-            with contextlib.closing(server):
-                while True:
-                    await asyncio.sleep(IDLE_TIMEOUT_S / 8)
-                    self._close_idle_connections(time.monotonic())
+            while not await self._start_servers():
+                await asyncio.sleep(BIND_RETRY_INTERVAL_S)
+            while True:
+                await asyncio.sleep(IDLE_TIMEOUT_S / 8)
+                self._close_idle_connections(time.monotonic())
         finally:
+            self._close_servers()
             await runner.cleanup()
+
+    async def prepare_application(self) -> web.AppRunner:
+        """A successor calls this before it takes over, because compiling the routes takes milliseconds."""
+        if self._runner is None:
+            application = web.Application(client_max_size=MAX_REQUEST_BYTES)
+            application.add_routes(
+                web.route(route.method, route.path, partial(self._call_handler, route.handler))
+                for route in self._routes
+            )
+            self._runner = runner = web.AppRunner(
+                application,
+                access_log=None,
+                auto_decompress=False,
+                logger=_DISABLED_LOGGER,
+                shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
+            )
+            await runner.setup()
+            assert runner.server is not None
+            runner.server.request_factory = partial(_create_request, runner.server.request_factory)
+            runner.server.request_handler = partial(_handle_request, runner.server.request_handler)
+        return self._runner
+
+    def share_listeners(self, send_state: Callable[[HttpListenerState, int], None]) -> None:
+        for server in self._servers:
+            for listener in server.sockets:
+                send_state(self._address, listener.fileno())
+
+    def adopt_listener(self, listener: socket.socket, state: HttpListenerState) -> None:
+        """Call this before `run`. The predecessor may have started with another address."""
+        if state == self._address:
+            self._inherited_listeners.append(listener)
+        else:
+            listener.close()
+
+    async def release_connections(self, send_state: Callable[[HttpConnectionState, int], None]) -> None:
+        """Stop accepting, and pass on each connection as soon as it is between two requests."""
+        self._close_servers()
+        while self._last_active_s:
+            for connection in list(self._last_active_s):
+                if (transport := connection.transport) and isinstance(reader := transport.get_protocol(), SlicedReader):
+                    reader.is_suspended = True
+                    if state := reader.export_state():
+                        send_state(state, transport.get_extra_info("socket").fileno())
+                        self._close_connection(connection)
+                        await asyncio.sleep(0)
+            await asyncio.sleep(_RELEASE_INTERVAL_S)
+
+    async def adopt_connection(self, client_socket: socket.socket, state: HttpConnectionState) -> None:
+        await self.prepare_application()
+        with contextlib.suppress(OSError):
+            create_reader = partial(self._accept_connection, state)
+            await asyncio.get_running_loop().connect_accepted_socket(create_reader, client_socket)
+
+    async def _start_servers(self) -> bool:
+        create_server = partial(
+            asyncio.get_running_loop().create_server, self._accept_connection, backlog=MAX_CONNECTION_COUNT
+        )
+        try:
+            while self._inherited_listeners:
+                self._servers.append(await create_server(sock=self._inherited_listeners.pop()))
+            self._servers = self._servers or [await create_server(self._address.host, self._address.port)]
+        except OSError as error:
+            self._context.log.emit_event("http_listen_failed", "error", error=str(error))
+            self._context.conditions["http_listen_failed"] = str(error)
+            return False
+        self._context.conditions.pop("http_listen_failed", None)
+        return True
+
+    def _close_servers(self) -> None:
+        while self._servers:
+            self._servers.pop().close()
+
+    def _accept_connection(self, inherited: HttpConnectionState | None = None) -> SlicedReader:
+        assert self._runner and self._runner.server
+        if len(self._last_active_s) >= MAX_CONNECTION_COUNT:
+            self._close_idle_connections(time.monotonic())
+        self._last_active_s[connection := self._runner.server()] = time.monotonic()
+        on_close = partial(self._last_active_s.pop, connection, None)
+        return SlicedReader(connection, on_close, self._get_time_ns, self._read_clock, inherited)
 
     def _close_idle_connections(self, now_s: float) -> None:
         """Close the connections that have timed out, and leave room for one more."""

@@ -16,9 +16,9 @@ _CHUNK_SIZE = re.compile(rb"[0-9a-fA-F]*")
 
 
 class RequestFraming:
-    def __init__(self) -> None:
+    def __init__(self, offset: int = 0) -> None:
         self._data = bytearray()
-        self._offset = 0
+        self._offset = offset
         """The stream offset of `_data`."""
         self._boundaries = self._parse_requests()
 

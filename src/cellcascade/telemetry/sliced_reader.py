@@ -9,6 +9,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol, cast
 
+import msgspec
+
 from cellcascade.errors import InputError
 from cellcascade.telemetry.request_framing import RequestFraming
 
@@ -42,6 +44,17 @@ class _Request:
     """The burst that contains its first byte."""
 
 
+class HttpConnectionState(msgspec.Struct, tag=True):
+    """What a successor needs to continue a connection between two requests."""
+
+    unhandled: bytes
+    """The bytes that were read after the last request, and arrived after `unhandled_ns`."""
+    unhandled_ns: int
+    read_bytes: int
+    segment_count: int
+    empty_ns: int
+
+
 class SlicedReader(asyncio.BufferedProtocol):
     """Passes one slice per iteration to `protocol`. uvloop would pass megabytes, whose parsing outlasts a deadline."""
 
@@ -53,7 +66,9 @@ class SlicedReader(asyncio.BufferedProtocol):
         on_close: Callable[[], object],
         get_time_ns: Callable[[], int],
         read_clock: ReadClock | None,
+        inherited: HttpConnectionState | None = None,
     ) -> None:
+        self._inherited = inherited
         self._protocol = protocol
         self._on_close = on_close
         self._buffer = memoryview(bytearray(_SLICE_BYTES))
@@ -71,7 +86,22 @@ class SlicedReader(asyncio.BufferedProtocol):
         self._waiting_requests: deque[_Request] = deque()
         self._unanswered_count = 0
         """The complete requests minus the responses. A response may precede the end of its request."""
-        self._has_eof = False
+        self._has_eof = self._is_in_request = False
+        self.is_suspended = False
+        """Whether further requests are left to the next process."""
+        self._unhandled = b""
+
+    def export_state(self) -> HttpConnectionState | None:
+        """Return None while a request is incomplete, or the kernel lacks a part of a response."""
+        if self._is_in_request or self._unanswered_count > 0:
+            return None
+        if self._transport.is_closing() or self._transport.get_write_buffer_size():
+            return None
+        now_ns = self._get_time_ns()
+        _, received_bytes, _ = _TCP_COUNTERS.unpack(self._read_tcp_info())
+        empty_ns = now_ns if received_bytes == self._read_bytes else self._get_empty_time_ns()
+        unhandled_ns = self._last_request.arrival_ns
+        return HttpConnectionState(self._unhandled, unhandled_ns, self._read_bytes, self._segment_count, empty_ns)
 
     def start_request(self) -> None:
         """Make the next request of the stream the current one."""
@@ -80,7 +110,7 @@ class SlicedReader(asyncio.BufferedProtocol):
     def finish_request(self) -> None:
         """Record that the transport has the whole response to a request."""
         self._unanswered_count -= 1
-        if self._has_eof and self._unanswered_count <= 0:
+        if self._has_eof and self._unanswered_count <= 0 and not self._unhandled:
             self._transport.close()
 
     def create_age_timer(self) -> Callable[[], int]:
@@ -97,6 +127,15 @@ class SlicedReader(asyncio.BufferedProtocol):
         connection_age_ms, _, _ = _TCP_COUNTERS.unpack(self._read_tcp_info())  # Nothing has been sent yet.
         self._sample_ns = now_ns - connection_age_ms * 1_000_000
         self._protocol.connection_made(transport)
+        if state := self._inherited:
+            self._read_bytes, self._segment_count, self._sample_ns = (
+                state.read_bytes,
+                state.segment_count,
+                state.empty_ns,
+            )
+            self._framing = RequestFraming(state.read_bytes - len(state.unhandled))
+            self._burst = _Burst(state.unhandled_ns, state.unhandled_ns, 0)
+            self._handle_bytes(state.unhandled)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._on_close()
@@ -105,7 +144,7 @@ class SlicedReader(asyncio.BufferedProtocol):
     def eof_received(self) -> bool:
         """Keep the connection open until each complete request has its response, because the client may still read."""
         self._has_eof = True
-        return self._unanswered_count > 0
+        return self._unanswered_count > 0 or bool(self._unhandled)
 
     def pause_writing(self) -> None:
         self._protocol.pause_writing()
@@ -131,16 +170,24 @@ class SlicedReader(asyncio.BufferedProtocol):
         data = bytes(self._buffer[:nbytes])
         self._read_bytes += nbytes
         self._is_in_burst = nbytes == _SLICE_BYTES and self._read_bytes < self._received_bytes
-        try:
-            self._time_requests(data)
-        except InputError:
-            self._transport.abort()
-            return
-        self._protocol.data_received(data)
-        if nbytes == _SLICE_BYTES and self._transport.is_reading():
+        self._handle_bytes(data)
+        if self._unhandled:
+            self._transport.pause_reading()
+        elif nbytes == _SLICE_BYTES and self._transport.is_reading():
             self._transport.pause_reading()
             asyncio.get_running_loop().call_soon(self._resume_reading)
         self._watch_start_ns = self._sample_ns if self._transport.is_reading() else math.inf
+
+    def _handle_bytes(self, data: bytes) -> None:
+        try:
+            size_bytes = 0 if self._unhandled else self._time_requests(data)
+        except InputError:
+            self._transport.abort()
+            return
+        if size_bytes < len(data):
+            data, self._unhandled = data[:size_bytes], self._unhandled + data[size_bytes:]
+        if data:
+            self._protocol.data_received(data)
 
     def _read_tcp_info(self) -> bytes:
         connection: socket.socket = self._transport.get_extra_info("socket")
@@ -151,9 +198,16 @@ class SlicedReader(asyncio.BufferedProtocol):
         bound_ns = self._read_clock.get_read_bound_ns() if self._read_clock else self._sample_ns
         return max(bound_ns, self._sample_ns) if bound_ns > self._watch_start_ns else self._sample_ns
 
-    def _time_requests(self, data: bytes) -> None:
-        """A request has the kernel's receive time only if it contains the last byte that had arrived by then."""
+    def _time_requests(self, data: bytes) -> int:
+        """Return how many bytes of `data` this process handles.
+
+        A request has the kernel's receive time only if it contains the last byte that had arrived by then.
+        """
         for offset, is_start in self._framing.find_boundaries(data):
+            if is_start and self.is_suspended:
+                self._last_request = _Request(self._burst.earliest_ns, self._burst)
+                return len(data) - (self._read_bytes - offset)
+            self._is_in_request = is_start
             if is_start:
                 self._last_request = _Request(self._burst.latest_ns, self._burst)
                 self._waiting_requests.append(self._last_request)
@@ -164,6 +218,7 @@ class SlicedReader(asyncio.BufferedProtocol):
                 request.arrival_ns = burst.earliest_ns
                 if self._read_clock and burst.earliest_ns < burst.latest_ns:
                     self._read_clock.start()
+        return len(data)
 
     def _resume_reading(self) -> None:
         if not self._transport.is_closing():

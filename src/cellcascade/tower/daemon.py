@@ -1,72 +1,171 @@
 """Connects the components of a tower."""
 
+import asyncio
+import contextlib
+import socket
 from collections.abc import Callable
 from pathlib import Path
 
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import Manifest, Signed
+from cellcascade.generation.signing import decode_signed
 from cellcascade.link.datagram.tower_link import TowerLink
 from cellcascade.link.identity.credentials import Credentials
+from cellcascade.link.identity.keyring import get_deployment_id
 from cellcascade.link.rpc import Router
 from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
-from cellcascade.node.process import drain_before_cancel, run_components
+from cellcascade.node.directories import NodeDirectories
+from cellcascade.node.process import Component
 from cellcascade.settings.store import SettingsStore
 from cellcascade.settings.sync import SettingsSync
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
-from cellcascade.telemetry.endpoints import HttpEndpoints
+from cellcascade.telemetry.endpoints import HttpEndpoints, HttpListenerState
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.telemetry.reporting import TowerTelemetry
+from cellcascade.telemetry.sliced_reader import HttpConnectionState
+from cellcascade.tower.api.connection_state import LateFrames, NativeConnectionState, NativeListenerState
 from cellcascade.tower.api.inference_api import InferenceApi
 from cellcascade.tower.api.service import DecisionService
 from cellcascade.tower.deltas.sender import DeltaSender
-from cellcascade.tower.deltas.tower_model import TowerModel
+from cellcascade.tower.deltas.tower_model import TowerModel, create_tower_model
 from cellcascade.tower.deltas.training import TowerTrainer
-from cellcascade.tower.generations.sync import TowerGenerationSync
+from cellcascade.tower.generations.sync import ACTIVATION_FILE, TowerGenerationSync
+
+SocketState = NativeListenerState | NativeConnectionState | LateFrames | HttpListenerState | HttpConnectionState
+SendState = Callable[[SocketState, int | None], None]
+"""Passes a state, and a duplicate of its socket's descriptor, to the next process."""
 
 
-async def run_tower(
-    context: NodeContext, credentials: Credentials, settings: SettingsStore, run_directory: Path
-) -> None:
-    """Run until cancelled, then answer the requests in progress before the link closes."""
-    account = EscalationAccount()
-    link = TowerLink(context, credentials)
-    sender = DeltaSender(context, link, lambda: sync.is_downloading())
-    trainer = TowerTrainer(context, sender.seal_delta)
-    service = DecisionService(context, link, run_directory / f"{context.node_id}.sock", trainer.add_outcomes, account)
+class Tower:
+    """Each component waits for the resource that it needs, which a predecessor may still use."""
 
-    async def prepare_generation(manifest: Manifest, model: Model) -> Callable[[], None]:
-        switch_decisions = await service.prepare_generation(manifest, model)
-
-        def switch_generation() -> None:
-            switch_decisions()
-            if isinstance(service.active, TowerModel):
-                trainer.set_generation(manifest, model, service.active)
-
-        return switch_generation
-
-    telemetry = TowerTelemetry(context, link, trainer.get_scores, account, lambda: trainer.scorer.comparisons)
-    sync = TowerGenerationSync(context, link, credentials.keyring, prepare_generation)
-    service.replay.load_baseline = sync.load_baseline
-    service.replay.on_earlier_model = trainer.scorer.set_baseline
-    trainer.list_requests = service.replay.recent_rows.list_features
-    await drain_before_cancel(
-        run_components(
-            context,
-            link,
+    def __init__(
+        self,
+        context: NodeContext,
+        credentials: Credentials,
+        settings: SettingsStore,
+        directories: NodeDirectories,
+        run_directory: Path,
+    ) -> None:
+        self.context, self.directories, self._credentials = context, directories, credentials
+        self.may_use_link, self.may_use_sockets, self.may_use_disk = asyncio.Event(), asyncio.Event(), asyncio.Event()
+        self.has_generation = asyncio.Event()
+        self.model_bytes = 0
+        """Of the active generation."""
+        self._preloaded: tuple[TowerModel, Callable[[], None]] | None = None
+        """With the function that activates it."""
+        account, socket_path = EscalationAccount(), run_directory / f"{context.node_id}.sock"
+        self.link = link = TowerLink(context, credentials)
+        self.sync = sync = TowerGenerationSync(context, link, credentials.keyring, self._prepare_generation)
+        sender = DeltaSender(context, link, sync.is_downloading)
+        self._trainer = trainer = TowerTrainer(context, sender.seal_delta)
+        self.service = service = DecisionService(context, link, socket_path, trainer.add_outcomes, account)
+        telemetry = TowerTelemetry(context, link, trainer.get_scores, account, lambda: trainer.scorer.comparisons)
+        routes = InferenceApi(context, service).list_routes()
+        self.endpoints = HttpEndpoints(context, routes, telemetry.list_samples, read_clock=service.arrival_clock)
+        service.replay.load_baseline = sync.load_baseline
+        service.replay.on_earlier_model = trainer.scorer.set_baseline
+        trainer.list_requests = service.replay.recent_rows.list_features
+        self._disk_components: list[Component] = [
             sender,
             trainer,
-            service,
             service.replay,
             sync,
             telemetry,
             SettingsSync(context, link, Router(), settings),
             CertificateMonitor(context, credentials),
-            HttpEndpoints(
-                context,
-                InferenceApi(context, service).list_routes(),
-                telemetry.list_samples,
-                read_clock=service.arrival_clock,
-            ),
-        ),
-        service.drain,
-    )
+        ]
+
+    async def run(self) -> None:
+        async def run_component(component: Component, permission: asyncio.Event) -> None:
+            await permission.wait()
+            await component.run()
+
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(run_component(self.link, self.may_use_link))
+            for listener in (self.service, self.endpoints):
+                tasks.create_task(run_component(listener, self.may_use_sockets))
+            for component in self._disk_components:
+                tasks.create_task(run_component(component, self.may_use_disk))
+
+    def open_directories(self) -> None:
+        """For a successor whose predecessor has exited. This blocks."""
+        self.directories.check_credentials()
+        self.directories.open_for_writing(self.context, get_deployment_id(self._credentials.keyring.verify_keys))
+
+    async def preload_stored_generation(self) -> None:
+        """Load at full speed what the tower is about to resume. The generation sync deals with any failure."""
+        with contextlib.suppress(Exception):
+            await self.preload_generation(decode_signed(self.context.watermark.read_file(ACTIVATION_FILE)))
+
+    async def preload_generation(self, signed: Signed) -> None:
+        """This blocks the event loop, and activates nothing."""
+        self._preloaded = None
+        manifest, model = self.sync.preload_generation(signed)
+        loaded_model = create_tower_model(manifest, model)
+        self._preloaded = loaded_model, await self._prepare_generation(manifest, model, loaded_model)
+
+    def get_preloaded_generation(self) -> int:
+        return self._preloaded[0].generation if self._preloaded else 0
+
+    def probe_workers(self) -> list[tuple[str, int]]:
+        """Return the workers that have confirmed the preloaded generation so far."""
+        if self._preloaded and self.may_use_link.is_set():
+            self.service.probe_workers(self._preloaded[0])
+        return self.service.list_ready_workers()
+
+    def take_over_decisions(self, has_arrival_clock: bool) -> None:
+        """Serve the preloaded generation, which the predecessor has activated."""
+        if self._preloaded:
+            self._preloaded[1]()
+        if has_arrival_clock:
+            self.service.arrival_clock.start()
+        self.may_use_sockets.set()
+
+    def share_listeners(self, send_state: SendState) -> None:
+        if listener := self.service.listener.listener:
+            send_state(NativeListenerState(), listener.fileno())
+        self.endpoints.share_listeners(send_state)
+
+    async def release_connections(self, send_state: SendState, has_successor: bool) -> None:
+        """Without a successor, which forwards late responses, a native connection first gets all of its own."""
+        service = self.service
+        await asyncio.gather(
+            service.listener.release_connections(send_state, lambda: has_successor or not service.has_pending_rows()),
+            self.endpoints.release_connections(send_state),
+        )
+
+    async def adopt_state(self, state: SocketState, descriptor: int | None) -> None:
+        if isinstance(state, LateFrames):
+            self.service.listener.write_late_frames(state)
+            return
+        adopted = socket.socket(fileno=descriptor)
+        adopted.setblocking(False)
+        match state:
+            case NativeListenerState():
+                self.service.listener.listener = adopted
+            case NativeConnectionState():
+                self.service.listener.adopt_connection(adopted, state)
+            case HttpListenerState():
+                self.endpoints.adopt_listener(adopted, state)
+            case HttpConnectionState():
+                await self.endpoints.adopt_connection(adopted, state)
+
+    async def _prepare_generation(
+        self, manifest: Manifest, model: Model, loaded_model: TowerModel | None = None
+    ) -> Callable[[], None]:
+        preloaded, self._preloaded = self._preloaded, None
+        if self.service.active and self.service.active.generation == manifest.number:
+            return lambda: None
+        if preloaded and preloaded[0].generation == manifest.number:
+            return preloaded[1]
+        switch_decisions = await self.service.prepare_generation(manifest, model, loaded_model)
+
+        def switch_generation() -> None:
+            switch_decisions()
+            self.model_bytes = sum(array.nbytes for array in model.tensors.values())
+            self.has_generation.set()
+            if isinstance(self.service.active, TowerModel):
+                self._trainer.set_generation(manifest, model, self.service.active)
+
+        return switch_generation

@@ -57,4 +57,4 @@ class VirtualTower(VirtualNode):
         connections = asyncio.Queue[Any]()
         connections.put_nowait((self.client.stream, None))
         vars(process)["sock_accept"] = lambda listener: connections.get()
-        vars(self.service._listener)["_bind_socket"] = lambda: VirtualSocket(process)
+        vars(self.service.listener)["_bind_socket"] = lambda: VirtualSocket(process)

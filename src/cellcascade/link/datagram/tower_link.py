@@ -111,8 +111,7 @@ class TowerLink(Transport):
     def set_budget_part(self, part: BudgetPart) -> None:
         """RESTARTED becomes WHOLE after RESTARTED_TIME_S."""
         now_s = time.monotonic()
-        for hub in self._hubs:
-            hub.scheduler.set_budget_part(part, now_s)
+        self.scheduler.set_budget_part(part, now_s)
         self._budget_timer.set_time(now_s + RESTARTED_TIME_S if part is BudgetPart.RESTARTED else math.inf)
 
     def is_within_budget_part(self) -> bool:

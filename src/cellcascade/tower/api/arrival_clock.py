@@ -19,6 +19,9 @@ class ArrivalClock:
         if self._timer is None:
             self._record_time()
 
+    def is_started(self) -> bool:
+        return self._timer is not None
+
     def stop(self) -> None:
         if self._timer is not None:
             self._timer.cancel()

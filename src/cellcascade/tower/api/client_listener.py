@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import socket
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -22,6 +23,7 @@ from cellcascade.protocol.client import (
     get_decision_struct,
 )
 from cellcascade.tower.api.arrival_clock import ArrivalClock
+from cellcascade.tower.api.connection_state import LateFrames, NativeConnectionState
 from cellcascade.tower.decisions.step_loop import StepLoop
 
 MAX_CONNECTION_COUNT = 1024
@@ -34,6 +36,7 @@ _READ_BYTES = 64 << 10
 _ACCEPT_RETRY_S = 0.1
 _MAX_POLL_CREDIT = 16
 """A read with several frames earns a connection credit for polls, and any other read spends some."""
+_RELEASE_INTERVAL_S = 0.001
 
 
 class ClientConnection:
@@ -64,6 +67,9 @@ class ClientConnection:
         self.client_schema = ClientSchema()
         self.schema: Schema | None = None
         """The schema that was last announced to the client."""
+        self.is_suspended = False
+        """Whether the client's further bytes are left to the next process."""
+        self._forward_frame: Callable[[bytes], None] | None = None
         self._on_closed = on_closed
         self._on_readable = on_readable
         self._arrival_clock = arrival_clock
@@ -92,9 +98,13 @@ class ClientConnection:
             self.write_frame(FrameKind.DECISIONS, width, records[offset : offset + frame_bytes])
 
     def write_frame(self, kind: FrameKind, width: int, payload: bytes) -> None:
+        self.write_bytes(encode_frame(kind, width, payload))
+
+    def write_bytes(self, frame: bytes) -> None:
         if not self.is_writable:
+            if self._forward_frame:
+                self._forward_frame(frame)
             return
-        frame = encode_frame(kind, width, payload)
         was_blocked, sent_bytes, self._idle_check_count = bool(self._unsent), 0, 0
         try:
             if not was_blocked:
@@ -109,6 +119,18 @@ class ClientConnection:
             self.disconnect_client()
         elif self._unsent and not was_blocked:
             self._loop.add_writer(self.socket.fileno(), self._handle_writable)
+
+    def export_state(self, connection_id: int, forward_frame: Callable[[bytes], None]) -> NativeConnectionState:
+        """After `close`, the responses that are still due go to `forward_frame`."""
+        self._forward_frame = forward_frame
+        buffers = self._decoder.partial_frame, bytes(self._unsent)
+        times = self._get_empty_time_ns(), self.poll_credit
+        return NativeConnectionState(connection_id, *buffers, self.client_schema, self.schema, *times)
+
+    def restore_state(self, state: NativeConnectionState) -> None:
+        self._decoder.partial_frame, self.client_schema = state.partial_frame, state.client_schema
+        self.schema, self._empty_ns, self.poll_credit = state.schema, state.empty_ns, state.poll_credit
+        self.write_bytes(state.unsent)
 
     def disconnect_client(self) -> None:
         """End the connection for the client, but read what it has already sent, which may include outcomes."""
@@ -151,11 +173,16 @@ class ClientConnection:
             self.socket.close()
             self._on_closed(self)
 
+    def _get_empty_time_ns(self) -> int:
+        return max(self._empty_ns, self._arrival_clock.get_read_bound_ns()) if self.is_watched else self._empty_ns
+
     def _read_bytes(self) -> bytes:
+        self.needs_read = False
+        if self.is_suspended and self.is_writable:
+            return b""
         if self.is_watched:
             self._empty_ns = max(self._empty_ns, self._arrival_clock.get_read_bound_ns())
         self.earliest_arrival_ns, start_ns = self._empty_ns, self._get_time_ns()
-        self.needs_read = False
         try:
             if data := self.socket.recv(_READ_BYTES):
                 self.last_active_ns, self.is_watched = self._get_time_ns(), len(data) < _READ_BYTES
@@ -203,49 +230,74 @@ class ClientListener:
         self._steps = steps
         self._get_time_ns = get_time_ns
         self._connections: list[ClientConnection] = []
+        self.listener: socket.socket | None = None
+        """The caller may set a predecessor's before `run`."""
+        self._adopted: dict[int, ClientConnection] = {}
+        self._is_released = False
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
-        with self._bind_socket() as listener:
+        with self.listener or self._bind_socket() as self.listener:
             try:
-                while True:
+                while not self._is_released:
                     try:
-                        client_socket, _ = await loop.sock_accept(listener)
+                        client_socket, _ = await loop.sock_accept(self.listener)
                     except OSError as error:
                         self._context.log.emit_event("client_accept_failed", "warning", error=str(error))
                         await asyncio.sleep(_ACCEPT_RETRY_S)
                         continue
-                    connection = ClientConnection(
-                        client_socket,
-                        self._connections.remove,
-                        self._handle_readable,
-                        self._get_time_ns,
-                        self._arrival_clock,
-                    )
-                    self._connections.append(connection)
-                    loop.call_soon(self._handle_readable, connection)
+                    self._add_connection(client_socket)
                     if len(self._connections) > MAX_CONNECTION_COUNT:
                         self._disconnect_idle_client()
                         await asyncio.sleep(0)  # Lets that connection close before the next one opens.
+                await asyncio.Future()
             finally:
                 for connection in self._connections.copy():
                     connection.close()
-                with contextlib.suppress(OSError):
-                    self._socket_path.unlink()
+                if not self._is_released:
+                    with contextlib.suppress(OSError):
+                        self._socket_path.unlink()
+
+    async def release_connections(
+        self, send_state: Callable[[NativeConnectionState | LateFrames, int | None], None], is_ready: Callable[[], bool]
+    ) -> None:
+        """Stop accepting, and pass on each connection between two reads, once `is_ready` returns True."""
+        self._is_released, connection_ids = True, itertools.count()
+        if self.listener:  # A cancelled `sock_accept` could drop the connection that it has just accepted.
+            asyncio.get_running_loop().remove_reader(self.listener.fileno())
+        await asyncio.sleep(0)
+
+        def forward_frame(connection_id: int, frame: bytes) -> None:
+            send_state(LateFrames(connection_id, frame), None)
+
+        while self._connections:
+            for connection in self._connections.copy():
+                connection.is_suspended = True
+                if connection.is_readable and connection.is_writable and not connection.backlog and is_ready():
+                    connection_id = next(connection_ids)
+                    state = connection.export_state(connection_id, partial(forward_frame, connection_id))
+                    send_state(state, connection.socket.fileno())
+                    connection.close()
+                    await asyncio.sleep(0)
+            await asyncio.sleep(_RELEASE_INTERVAL_S)
+
+    def adopt_connection(self, client_socket: socket.socket, state: NativeConnectionState) -> None:
+        self._adopted[state.connection_id] = connection = self._add_connection(client_socket)
+        connection.restore_state(state)
+
+    def write_late_frames(self, frames: LateFrames) -> None:
+        self._adopted[frames.connection_id].write_bytes(frames.data)
+
+    def _add_connection(self, client_socket: socket.socket) -> ClientConnection:
+        connection = ClientConnection(
+            client_socket, self._connections.remove, self._handle_readable, self._get_time_ns, self._arrival_clock
+        )
+        self._connections.append(connection)
+        asyncio.get_running_loop().call_soon(self._handle_readable, connection)
+        return connection
 
     def _bind_socket(self) -> socket.socket:
-        listener = socket.socket(socket.AF_UNIX)
-        try:
-            self._socket_path.parent.mkdir(parents=True, exist_ok=True)
-            if self._socket_path.is_socket():
-                self._socket_path.unlink()
-            listener.bind(str(self._socket_path))
-            listener.listen(MAX_CONNECTION_COUNT)
-        except OSError as error:
-            listener.close()
-            raise InputError(f"cannot listen on {self._socket_path}: {error}") from error
-        listener.setblocking(False)
-        return listener
+        return bind_unix_socket(self._socket_path)
 
     def _disconnect_idle_client(self) -> None:
         connections = [connection for connection in self._connections if connection.is_writable]
@@ -271,9 +323,9 @@ class ClientListener:
             return
         if is_busy := bool(connection.backlog or connection.needs_read):
             asyncio.get_running_loop().call_soon(self._handle_readable, connection)
-        elif connection.poll_credit:
+        elif connection.poll_credit and not connection.is_suspended:
             self._steps.polls.append(partial(self._poll_connection, connection))
-        needs_reader = not (is_busy or connection.poll_credit)
+        needs_reader = not (is_busy or connection.poll_credit or connection.is_suspended)
         if needs_reader and not connection.has_reader:
             asyncio.get_running_loop().add_reader(connection.socket.fileno(), self._handle_readable, connection)
         elif connection.has_reader and not needs_reader:
@@ -296,3 +348,18 @@ class ClientListener:
             self._context.metrics["client_errors_total:protocol"] += 1
             connection.write_frame(FrameKind.PROTOCOL_ERROR, 0, str(error).encode())
             connection.stop_reading()
+
+
+def bind_unix_socket(path: Path) -> socket.socket:
+    listener = socket.socket(socket.AF_UNIX)
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        if path.is_socket():
+            path.unlink()
+        listener.bind(str(path))
+        listener.listen(MAX_CONNECTION_COUNT)
+    except OSError as error:
+        listener.close()
+        raise InputError(f"cannot listen on {path}: {error}") from error
+    listener.setblocking(False)
+    return listener

@@ -30,7 +30,7 @@ from cellcascade.tower.decisions.decider import MAX_QUEUED_ROWS, Decider
 from cellcascade.tower.decisions.model_health import ModelHealth
 from cellcascade.tower.decisions.replay import RequestReplay
 from cellcascade.tower.decisions.step_loop import EscalationLink, StepLoop
-from cellcascade.tower.deltas.tower_model import load_tower_model
+from cellcascade.tower.deltas.tower_model import TowerModel, load_tower_model
 
 _CONDITION_INTERVAL_S = 1.0
 
@@ -55,7 +55,7 @@ class DecisionService:
         self.queue_requests, self.reject_requests = self._decider.queue_requests, self._decider.reject_requests
         self.count_errors, self.has_backlog = self._decider.count_errors, self._decider.has_backlog
         self._steps = StepLoop(context, link, self._decider, account, get_time_ns)
-        self._listener = ClientListener(
+        self.listener = ClientListener(
             context, socket_path, NativeApi(self).handle_frames, self._steps, get_time_ns, clock
         )
         self._is_draining = False
@@ -68,7 +68,7 @@ class DecisionService:
     async def run(self) -> None:
         monitor = asyncio.create_task(self._monitor_model())
         try:
-            await self._listener.run()
+            await self.listener.run()
         finally:
             monitor.cancel()
             self._steps.stop()
@@ -78,13 +78,25 @@ class DecisionService:
         """Answer new requests with NOT_READY, and return when every accepted request has its decision."""
         self._is_draining = True
         self._decider.active = None
-        while self._decider.queued_row_count or self._steps.escalator.has_pending_rows():
+        while self.has_pending_rows():
             await asyncio.sleep(0.005)
             self._steps.run_step()
 
-    async def prepare_generation(self, manifest: Manifest, model: Model) -> Callable[[], None]:
+    def has_pending_rows(self) -> bool:
+        return bool(self._decider.queued_row_count) or self._steps.escalator.has_pending_rows()
+
+    def probe_workers(self, model: ServedModel) -> None:
+        """Ask the hubs' workers for the generation of `model`, which need not be active."""
+        self._steps.set_model(model)
+
+    def list_ready_workers(self) -> list[tuple[str, int]]:
+        return self._steps.escalator.list_ready_workers(self._get_time_ns() / 1e9)
+
+    async def prepare_generation(
+        self, manifest: Manifest, model: Model, loaded_model: TowerModel | None = None
+    ) -> Callable[[], None]:
         """Load the tower model of `manifest`, and return the function that makes it the active generation."""
-        served_model = await load_tower_model(manifest, model)
+        served_model = loaded_model or await load_tower_model(manifest, model)
         health = await asyncio.to_thread(ModelHealth, served_model)
 
         def activate_generation() -> None:

@@ -26,6 +26,12 @@ class TowerModel(ServedModel):
         self.background_copy = BackgroundObject(ServedModel, generation, feature_count, gates, model, for_hub=False)
 
 
+def create_tower_model(manifest: Manifest, model: Model) -> TowerModel:
+    """Like `load_tower_model`, for a process that does not serve yet. This blocks."""
+    model = quantize_model(model) if needs_quantization(model) else model
+    return TowerModel(manifest.number, manifest.feature_count, manifest.gates, model)
+
+
 async def load_tower_model(manifest: Manifest, model: Model) -> TowerModel:
     if needs_quantization(model):
         model = await run_job(quantize_model, model)

@@ -98,8 +98,8 @@ class TowerGenerationSync:
             tasks.create_task(self._install_generations())
             tasks.create_task(self._poller.run())
 
-    def get_active_manifest(self) -> Signed | None:
-        return self._store.signed_manifests.get(self._state.get_active())
+    def get_signed_manifest(self, number: int) -> Signed | None:
+        return self._store.signed_manifests.get(number)
 
     def preload_generation(self, signed: Signed) -> tuple[Manifest, Model]:
         """Before `run`, read a generation that an earlier process has activated. This blocks, and changes no file."""

@@ -18,9 +18,7 @@ from cellcascade.generation.manifest import Signed
 from cellcascade.link.datagram.tower_link import PathEstimates
 from cellcascade.link.sockets import wait_until_readable
 from cellcascade.node.takeover import get_peer_credentials
-from cellcascade.telemetry.endpoints import HttpListenerState
-from cellcascade.telemetry.sliced_reader import HttpConnectionState
-from cellcascade.tower.api.connection_state import LateFrames, NativeConnectionState, NativeListenerState
+from cellcascade.tower.daemon import SocketState
 
 PROTOCOL_VERSION = 1
 _HEADER = struct.Struct("<BBI")
@@ -61,13 +59,9 @@ class DataLock(msgspec.Struct, tag=True):
     """The descriptor holds the lock on the data directory, so no third process can get it in between."""
 
 
-SocketState = NativeListenerState | NativeConnectionState | HttpListenerState | HttpConnectionState
-TowerState = SocketState | LateFrames | DataLock
-
-
 class Transfer(msgspec.Struct, tag=True):
     tower_id: str
-    state: TowerState
+    state: SocketState | DataLock
 
 
 Message = Status | Offer | Grant | Commit | Refusal | Transfer
@@ -87,7 +81,9 @@ class Channel:
     def send_message(self, message: Message, descriptor: int | None = None) -> None:
         """Queue `message` with a duplicate of `descriptor`, and send what the socket takes."""
         body, descriptors = msgspec.msgpack.encode(message), [] if descriptor is None else [os.dup(descriptor)]
-        self._unsent.append((memoryview(_HEADER.pack(PROTOCOL_VERSION, len(descriptors), len(body)) + body), descriptors))
+        self._unsent.append(
+            (memoryview(_HEADER.pack(PROTOCOL_VERSION, len(descriptors), len(body)) + body), descriptors)
+        )
         self._send_queued()
 
     def has_unsent_messages(self) -> bool:
@@ -122,10 +118,8 @@ class Channel:
             await wait_until_readable(self.socket)  # Each read also lets the event loop serve requests.
             try:
                 data, descriptors, _, _ = socket.recv_fds(self.socket, _READ_BYTES, 1)
-            except BlockingIOError:
+            except (BlockingIOError, ConnectionResetError):  # The peer's last messages follow a reset.
                 continue
-            except ConnectionError:
-                data, descriptors = b"", []
             for descriptor in descriptors:
                 os.set_inheritable(descriptor, False)
             if not data:

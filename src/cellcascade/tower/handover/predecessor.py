@@ -7,13 +7,12 @@ import os
 import socket
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 
 from cellcascade.errors import InputError
 from cellcascade.link.budget.tower_budget import BudgetPart
+from cellcascade.node.limits import measure_available_bytes
 from cellcascade.node.service_manager import announce_main_process, store_socket
-from cellcascade.tower.api.client_listener import bind_unix_socket
-from cellcascade.tower.components import Tower
+from cellcascade.tower.daemon import SocketState, Tower
 from cellcascade.tower.handover.channel import (
     Channel,
     Commit,
@@ -22,7 +21,6 @@ from cellcascade.tower.handover.channel import (
     Offer,
     Refusal,
     Status,
-    TowerState,
     Transfer,
 )
 
@@ -35,47 +33,49 @@ DRAIN_TIMEOUT_S = 5.0
 EXIT_TIMEOUT_S = 1.0
 _POLL_INTERVAL_S = 0.002
 _STORE_BUFFER_BYTES = 4 << 20
+_MODEL_COPY_COUNT = 3
+"""The weights, the runtime's copy of them, and a temporary one while it loads."""
 
 
 class Predecessor:
-    def __init__(self, towers: dict[str, Tower], path: Path) -> None:
+    def __init__(self, towers: dict[str, Tower]) -> None:
         self._towers = towers
-        self._path = path
+        self._is_serving = False
         self._log = towers[min(towers)].context.log
         self._lent_s = math.inf
         """When this process began to leave a part of the budget to the current successor."""
         self._successor: Channel | None = None
         """Set by the commit."""
 
-    async def wait_for_takeover(self) -> None:
-        """Return once a successor serves. The caller must then run `release_sockets` and exit."""
-        loop = asyncio.get_running_loop()
-        with bind_unix_socket(self._path) as listener:
-            self._path.chmod(0o600)
-            while self._successor is None:
-                try:
-                    channel = Channel((await loop.sock_accept(listener))[0])
-                except OSError:
-                    await asyncio.sleep(EXIT_TIMEOUT_S)
-                    continue
-                loop.add_reader(listener.fileno(), _refuse_connection, listener)
-                try:
-                    await self._serve_successor(channel)
-                finally:
-                    loop.remove_reader(listener.fileno())
-                    if self._successor is None:
-                        channel.close()
+    async def wait_for_takeover(self, listener: socket.socket) -> None:
+        """Return once a successor serves. The caller must then run `release_towers` and exit."""
+        loop, self._is_serving = asyncio.get_running_loop(), True
+        while self._successor is None:
+            try:
+                channel = Channel((await loop.sock_accept(listener))[0])
+            except OSError:
+                await asyncio.sleep(EXIT_TIMEOUT_S)
+                continue
+            loop.add_reader(listener.fileno(), _refuse_connection, listener)
+            try:
+                await self._serve_successor(channel)
+            finally:
+                loop.remove_reader(listener.fileno())
+                if self._successor is None:
+                    channel.close()
 
-    async def release_sockets(self) -> None:
-        """Pass the sockets to the successor or, through systemd, to the unit's next process, if either is possible."""
-        if (channel := self._successor or self._open_store()) is None:
-            return
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(DRAIN_TIMEOUT_S), asyncio.TaskGroup() as tasks:
-                for tower_id, tower in self._towers.items():
-                    send_state = partial(_send_state, channel, tower_id)
-                    tasks.create_task(tower.release_connections(send_state, can_forward=channel is self._successor))
-        if channel is self._successor:
+    async def release_towers(self) -> None:
+        """Answer the accepted requests, and pass the sockets to the successor or to systemd, if either takes them."""
+        channel = self._successor or (self._open_store() if self._is_serving else None)
+        self._is_serving = False
+        if channel:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(DRAIN_TIMEOUT_S), asyncio.TaskGroup() as tasks:
+                    for tower_id, tower in self._towers.items():
+                        send_state = partial(_send_state, channel, tower_id)
+                        tasks.create_task(tower.release_connections(send_state, channel is self._successor))
+        await asyncio.gather(*(tower.service.drain() for tower in self._towers.values()))
+        if channel := self._successor:
             await _wait_until(lambda: not channel.has_unsent_messages(), DRAIN_TIMEOUT_S)
             channel.socket.detach()  # Only the exit closes it, which tells the successor that it owns the disk.
 
@@ -100,8 +100,14 @@ class Predecessor:
 
     async def _answer_status(self, channel: Channel, status: Status) -> None:
         towers, now_s = self._towers, asyncio.get_running_loop().time()
-        if status.generations != {key: tower.get_generation() for key, tower in towers.items()}:
-            manifests = {key: tower.sync.get_active_manifest() for key, tower in towers.items()}
+        if not self._is_serving:
+            raise InputError("the running process is stopping")
+        generations = {
+            key: item.service.active.generation if item.service.active else 0 for key, item in towers.items()
+        }
+        if status.generations != generations:
+            self._check_memory()
+            manifests = {key: towers[key].sync.get_signed_manifest(number) for key, number in generations.items()}
             channel.send_message(Offer({key: signed for key, signed in manifests.items() if signed}))
             return
         if self._lent_s == math.inf:
@@ -112,6 +118,12 @@ class Predecessor:
             self._commit_handover(channel)
             return
         channel.send_message(Grant({key: tower.link.list_estimates() for key, tower in towers.items()}))
+
+    def _check_memory(self) -> None:
+        """Above `memory.high` the kernel would stall this process too, instead of killing the successor."""
+        needed_bytes = _MODEL_COPY_COUNT * sum(tower.model_bytes for tower in self._towers.values())
+        if needed_bytes > (available_bytes := measure_available_bytes()):
+            raise InputError(f"a second model needs {needed_bytes} bytes of memory; {available_bytes} are available")
 
     def _is_successor_connected(self, status: Status, is_overdue: bool) -> bool:
         for tower_id, tower in self._towers.items():
@@ -154,7 +166,7 @@ class Predecessor:
             tower.link.set_budget_part(part)
 
 
-def _send_state(channel: Channel, tower_id: str, state: TowerState, descriptor: int | None = None) -> None:
+def _send_state(channel: Channel, tower_id: str, state: SocketState | DataLock, descriptor: int | None = None) -> None:
     channel.send_message(Transfer(tower_id, state), descriptor)
 
 

@@ -2,16 +2,15 @@
 
 import asyncio
 import contextlib
-import os
-from pathlib import Path
+import time
 
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Signed
 from cellcascade.link.budget.tower_budget import BudgetPart
 from cellcascade.node.takeover import Launch
-from cellcascade.tower.components import Tower
+from cellcascade.tower.daemon import Tower
 from cellcascade.tower.handover.channel import Channel, Commit, DataLock, Grant, Offer, Refusal, Status, Transfer
-from cellcascade.tower.handover.predecessor import DRAIN_TIMEOUT_S, PREPARATION_TIMEOUT_S
+from cellcascade.tower.handover.predecessor import DRAIN_TIMEOUT_S, EXIT_TIMEOUT_S, PREPARATION_TIMEOUT_S
 
 _STATUS_INTERVAL_S = 0.05
 _PREDECESSOR_EXIT_TIMEOUT_S = 3 * DRAIN_TIMEOUT_S
@@ -25,8 +24,11 @@ class Successor:
         self._launch = launch
         self._log = towers[min(towers)].context.log
 
-    async def take_over(self, channel: Channel) -> bool:
-        """Return once the predecessor has exited: True if it had committed. Raise InputError if it keeps serving."""
+    async def take_over(self, channel: Channel) -> None:
+        """Return once the predecessor has exited, with or without a Commit. Raise InputError if it keeps serving."""
+        for tower in self._towers.values():
+            tower.link.set_budget_part(BudgetPart.DRAINING)  # The buckets stay empty until the Grant.
+            await tower.endpoints.prepare_application()
         try:
             async with asyncio.timeout(PREPARATION_TIMEOUT_S):
                 commit = await self._prepare_takeover(channel)
@@ -37,8 +39,17 @@ class Successor:
                 raise InputError("the running process ended before the handover") from None
             self._log.emit_event("handover_failed", "warning", reason="the running process has ended")
             self._launch.stop_yielding()
-            return False
+        else:
+            await self._complete_takeover(channel, commit)
+        lock_end_s = time.monotonic() + EXIT_TIMEOUT_S
+        for tower in self._towers.values():
+            while not tower.directories.try_lock() and time.monotonic() < lock_end_s:
+                await asyncio.sleep(_STATUS_INTERVAL_S)
+            await asyncio.to_thread(tower.open_directories)
+
+    async def _complete_takeover(self, channel: Channel, commit: Commit) -> None:
         for tower_id, tower in self._towers.items():
+            tower.link.set_budget_part(BudgetPart.RESTARTED)
             tower.take_over_decisions(commit.has_arrival_clock[tower_id])
         self._launch.start_serving()
         self._log.emit_event("takeover_started", predecessor_pid=channel.peer_pid)
@@ -46,12 +57,11 @@ class Successor:
         timer = asyncio.get_running_loop().call_later(_PREDECESSOR_EXIT_TIMEOUT_S, channel.kill_peer)
         await self._receive_transfers(channel)
         timer.cancel()
-        return True
 
     async def adopt_stored_sockets(self, channel: Channel) -> None:
         for tower in self._towers.values():
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(tower.is_serving.wait(), _STORED_SOCKETS_TIMEOUT_S)
+                await asyncio.wait_for(tower.has_generation.wait(), _STORED_SOCKETS_TIMEOUT_S)
         with contextlib.suppress(InputError):  # The kernel closes the sockets of another protocol version.
             await self._receive_transfers(channel)
 
@@ -60,7 +70,7 @@ class Successor:
         while True:
             for tower in towers.values():
                 tower.directories.check_credentials()
-            generations = {key: tower.get_generation() for key, tower in towers.items()}
+            generations = {key: tower.get_preloaded_generation() for key, tower in towers.items()}
             channel.send_message(Status(generations, {key: tower.probe_workers() for key, tower in towers.items()}))
             while isinstance((received := await channel.receive_message())[0], Transfer):
                 await self._handle_transfer(received[0], received[1])

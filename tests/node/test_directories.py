@@ -3,8 +3,15 @@ import stat
 import pytest
 
 from cellcascade.errors import InputError
-from cellcascade.node.process import open_data_directory
+from cellcascade.node.directories import NodeDirectories
 from cellcascade.storage.file_disk import TEMPORARY_DIRECTORY, TEMPORARY_PREFIX
+from tests.cascade import create_context
+
+
+def open_data_directory(path):
+    directories = NodeDirectories(path, path / "watermark", path / "credentials")
+    directories.open_for_writing(create_context(), "deployment")
+    return directories.disk
 
 
 def test_locked_data_directory_is_private_and_refuses_a_second_daemon(tmp_path):

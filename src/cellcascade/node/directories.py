@@ -1,0 +1,73 @@
+"""The directories of a node. Only the process that holds the lock on the data directory changes them."""
+
+import contextlib
+import fcntl
+import os
+from pathlib import Path
+
+from cellcascade.errors import InputError
+from cellcascade.node.context import NodeContext
+from cellcascade.node.deployment_marker import claim_directory
+from cellcascade.storage.file_disk import FileDisk
+from cellcascade.storage.spare_file_disk import SpareFileDisk
+
+
+class NodeDirectories:
+    def __init__(self, data: Path, watermark: Path, credentials: Path, volatile: Path | None = None) -> None:
+        """Create this before reading a file in `credentials`."""
+        self.disk = FileDisk(data)
+        self.lock_descriptor: int | None = None
+        self._watermark, self._volatile, self._credentials = watermark, volatile, credentials
+        self._credential_versions = self._list_credential_versions()
+
+    def try_lock(self) -> bool:
+        """Exclude other daemons until this process exits, unless one has the lock."""
+        if self.lock_descriptor is None:
+            descriptor = os.open(self.disk.root, os.O_RDONLY)
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                os.close(descriptor)
+                return False
+            self.lock_descriptor = descriptor
+        return True
+
+    def open_for_reading(self, context: NodeContext) -> None:
+        """For a successor, which must fail before its takeover if it cannot use the watermark directory."""
+        context.watermark = _open_watermark_directory(self._watermark, FileDisk)
+
+    def open_for_writing(self, context: NodeContext, deployment_id: str) -> None:
+        """Also exclude other users, because deltas hold clients' rows. This blocks."""
+        if not self.try_lock():
+            raise InputError(f"another process is already running with the data directory {self.disk.root}")
+        self.disk.root.chmod(0o700)
+        self.disk.delete_temporary_files()
+        context.watermark = watermark = _open_watermark_directory(self._watermark, SpareFileDisk)
+        if self._volatile:
+            context.volatile = _open_watermark_directory(self._volatile, SpareFileDisk)
+        for directory in (self.disk, watermark):
+            claim_directory(directory, deployment_id)
+
+    def check_credentials(self) -> None:
+        """A successor that missed a change of the stored settings would overwrite it, and so undo a revocation."""
+        if self._list_credential_versions() != self._credential_versions:
+            raise InputError(f"the files in {self._credentials} have changed during the handover; repeat it")
+
+    def _list_credential_versions(self) -> dict[str, tuple[int, int]]:
+        with contextlib.suppress(OSError), os.scandir(self._credentials) as entries:
+            return {entry.name: (entry.inode(), entry.stat().st_mtime_ns) for entry in entries if entry.is_file()}
+        return {}
+
+
+def _open_watermark_directory(directory: Path, disk_type: type[FileDisk]) -> FileDisk:
+    """Exclude the daemon's group, whose members are the clients. A file system without modes refuses the change."""
+    try:
+        directory.parent.mkdir(mode=0o755, parents=True, exist_ok=True)
+        disk = disk_type(directory)
+        with contextlib.suppress(PermissionError):
+            directory.chmod(0o700)
+    except OSError as error:
+        raise InputError(
+            f"cannot create the watermark: {error}; set --run-directory or --watermark-directory"
+        ) from error
+    return disk

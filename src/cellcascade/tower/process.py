@@ -1,0 +1,53 @@
+"""The life of a tower process: it gets the link, the sockets and the disk, and passes them on when it ends."""
+
+import asyncio
+import signal
+from pathlib import Path
+
+from cellcascade.link.budget.tower_budget import BudgetPart
+from cellcascade.node.process import drain_before_cancel
+from cellcascade.node.takeover import Launch, get_handover_path
+from cellcascade.tower.api.client_listener import bind_unix_socket
+from cellcascade.tower.daemon import Tower
+from cellcascade.tower.handover.channel import Channel
+from cellcascade.tower.handover.predecessor import Predecessor
+from cellcascade.tower.handover.successor import Successor
+
+
+async def run_towers(towers: dict[str, Tower], run_directory: Path, launch: Launch) -> None:
+    """Run until cancelled, then answer the requests in progress before the link closes."""
+    path, predecessor = get_handover_path(run_directory, list(towers)), Predecessor(towers)
+
+    async def serve_until_takeover() -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for tower in towers.values():
+                tasks.create_task(tower.run())
+            await _start_towers(towers, launch, is_restart=path.exists())
+            with bind_unix_socket(path) as listener:
+                path.chmod(0o600)
+                if launch.report_success:
+                    launch.report_success()
+                await predecessor.wait_for_takeover(listener)
+            signal.raise_signal(signal.SIGTERM)
+
+    await drain_before_cancel(serve_until_takeover(), predecessor.release_towers)
+
+
+async def _start_towers(towers: dict[str, Tower], launch: Launch, is_restart: bool) -> None:
+    successor = Successor(towers, launch)
+    if launch.predecessor:
+        await successor.take_over(Channel(launch.predecessor))
+    else:
+        for tower in towers.values():
+            await tower.preload_stored_generation()
+    launch.start_serving()
+    for tower in towers.values():
+        if tower.service.active is None:
+            tower.context.log.emit_event("node_started")
+            tower.link.set_budget_part(BudgetPart.RESTARTED if is_restart else BudgetPart.WHOLE)
+        tower.may_use_link.set()
+        tower.may_use_disk.set()
+    if launch.stored_sockets:
+        await successor.adopt_stored_sockets(Channel(launch.stored_sockets))
+    for tower in towers.values():
+        tower.may_use_sockets.set()

@@ -70,6 +70,7 @@ class Tower:
             sender,
             trainer,
             service.replay,
+            service.history,
             sync,
             telemetry,
             SettingsSync(context, link, Router(), settings),

@@ -6,12 +6,16 @@ import socket
 from collections.abc import Callable
 from pathlib import Path
 
+import msgspec
+
+from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.generation.manifest import Manifest, Signed
 from cellcascade.generation.signing import decode_signed
 from cellcascade.link.datagram.tower_link import TowerLink
 from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.identity.keyring import get_deployment_id
 from cellcascade.link.rpc import Router
+from cellcascade.model.format.rows import decode_rows, encode_rows
 from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
 from cellcascade.node.directories import NodeDirectories
@@ -31,9 +35,22 @@ from cellcascade.tower.deltas.tower_model import TowerModel, create_tower_model
 from cellcascade.tower.deltas.training import TowerTrainer
 from cellcascade.tower.generations.sync import ACTIVATION_FILE, TowerGenerationSync
 
-SocketState = NativeListenerState | NativeConnectionState | LateFrames | HttpListenerState | HttpConnectionState
-SendState = Callable[[SocketState, int | None], None]
+
+class RecentDecisions(msgspec.Struct, tag=True):
+    block: bytes
+
+
+class UntrainedOutcomes(msgspec.Struct, tag=True):
+    rows: bytes
+
+
+SocketState = NativeListenerState | NativeConnectionState | HttpListenerState | HttpConnectionState
+TowerState = SocketState | LateFrames | RecentDecisions | UntrainedOutcomes
+SendState = Callable[[TowerState, int | None], None]
 """Passes a state, and a duplicate of its socket's descriptor, to the next process."""
+
+_BLOCK_INTERVAL_S = 0.002
+"""Spreads the copying, because both processes share a CPU quota."""
 
 
 class Tower:
@@ -70,7 +87,6 @@ class Tower:
             sender,
             trainer,
             service.replay,
-            service.history,
             sync,
             telemetry,
             SettingsSync(context, link, Router(), settings),
@@ -83,7 +99,8 @@ class Tower:
             await component.run()
 
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(run_component(self.link, self.may_use_link))
+            for early_component in (self.link, self.service.history):
+                tasks.create_task(run_component(early_component, self.may_use_link))
             for listener in (self.service, self.endpoints):
                 tasks.create_task(run_component(listener, self.may_use_sockets))
             for component in self._disk_components:
@@ -136,11 +153,28 @@ class Tower:
             self.endpoints.release_connections(send_state),
         )
 
-    async def adopt_state(self, state: SocketState, descriptor: int | None) -> None:
-        if isinstance(state, LateFrames):
-            self.service.listener.write_late_frames(state)
-            return
-        adopted = socket.socket(fileno=descriptor)
+    async def release_outcomes(self, send_state: SendState) -> None:
+        """After the last decision, pass on the outcomes so far, and the decisions that may still get one."""
+        if rows := self._trainer.take_outcomes():
+            send_state(UntrainedOutcomes(encode_rows(rows)), None)
+        for block in self.service.history.encode_window():
+            send_state(RecentDecisions(block), None)
+            await asyncio.sleep(_BLOCK_INTERVAL_S)
+
+    async def adopt_state(self, state: TowerState, descriptor: int | None) -> None:
+        match state:
+            case LateFrames():
+                self.service.listener.write_late_frames(state)
+            case RecentDecisions(block):
+                with contextlib.suppress(*DECODE_ERRORS):
+                    self.service.history.restore_block(block)
+            case UntrainedOutcomes(rows):
+                with contextlib.suppress(InputError):
+                    self._trainer.add_outcomes(decode_rows(rows))
+            case _:
+                await self._adopt_socket(socket.socket(fileno=descriptor), state)
+
+    async def _adopt_socket(self, adopted: socket.socket, state: SocketState) -> None:
         adopted.setblocking(False)
         match state:
             case NativeListenerState():

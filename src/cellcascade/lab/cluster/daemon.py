@@ -27,6 +27,7 @@ from cellcascade.lab.scenario.plan import HostPaths, ProcessPlan
 
 DRAIN_TIMEOUT_S = 10.0
 EXIT_POLL_INTERVAL_S = 0.01
+HANDOVER_POLL_INTERVAL_S = 0.5
 LOG_READ_BYTES = 65_536
 LOG_TAIL_LINES = 25
 DEFECT_PATTERN = re.compile(
@@ -71,9 +72,26 @@ class Daemon:
 
     def start_process(self) -> None:
         assert self._process is None, f"{self.plan.name} is already running"
+        self._process, self._is_stopping = self._spawn_process(), False
+        self.meter.group_id = self._process.pid
+
+    async def replace_process(self) -> None:
+        """Start a successor, and wait until one of the two processes has exited."""
+        assert self._process is not None, f"{self.plan.name} is not running"
+        successor, self._is_stopping = self._spawn_process("--take-over"), True
+        while self._process.poll() is None and successor.poll() is None:
+            self.meter.update_cpu_seconds(self.meter.select_pids(list_process_groups()))
+            await asyncio.sleep(HANDOVER_POLL_INTERVAL_S)
+        ended, running = (self._process, successor) if successor.poll() is None else (successor, self._process)
+        if ended is successor or ended.returncode:
+            self._host.errors.append(f"the handover of {self.plan.name} failed; see {self.log_path}")
+        self._host.cleanup.unregister_resource("process_group", ended.pid)
+        self._process, self.meter.group_id, self._is_stopping = running, running.pid, False
+
+    def _spawn_process(self, *options: str) -> subprocess.Popen[bytes]:
         with self._host.network.enter_namespace(self.plan.name):
-            self._process = process = subprocess.Popen(
-                self._build_command(),
+            process = subprocess.Popen(
+                [*self._build_command(), *options],
                 bufsize=0,
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
@@ -83,11 +101,10 @@ class Daemon:
                 restore_signals=False,  # Under `fill_disk`, SIGXFSZ would kill it before Python ignores that signal.
             )
         self._host.cleanup.register_resource("process_group", process.pid)
-        self._is_stopping = False
-        self.meter.group_id = process.pid
         self._set_scheduling(process.pid)
         assert process.stdout is not None
         asyncio.get_running_loop().add_reader(process.stdout, self._read_log, process.stdout, bytearray())
+        return process
 
     async def stop_process(self, pids: list[int], graceful: bool) -> None:
         """Kill the process group, whose members are `pids`, and wait until its ports and files are released."""

@@ -75,6 +75,8 @@ class FaultEffects:
                 for daemon in daemons:
                     daemon.start_process()
                 await self._wait_for_towers(daemons)
+            case specs.Restart():
+                await asyncio.gather(*(daemon.replace_process() for daemon in daemons))
             case specs.Pause():
                 seed = self._host.plan.scenario.seed
                 await asyncio.gather(*(_pause_daemon(daemon, fault, seed, end_s) for daemon in daemons))

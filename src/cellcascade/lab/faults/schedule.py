@@ -9,11 +9,11 @@ import msgspec
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.errors import InputError
-from cellcascade.lab.faults.specs import AnyFault, NetworkFault
+from cellcascade.lab.faults.specs import AnyFault, NetworkFault, Restart, UnplannedFault
 from cellcascade.lab.scenario.file import Scenario
 from cellcascade.lab.scenario.plan import select_nodes
 
-FAULT_KINDS = tuple(fault_type.__struct_config__.tag for fault_type in typing.get_args(AnyFault))
+FAULT_KINDS = tuple(fault_type.__struct_config__.tag for fault_type in typing.get_args(UnplannedFault))
 START_WINDOW = (0.05, 0.75)
 """The part of the load in which drawn faults are due. The rest is for those that wait for an event or a recovery."""
 TRIGGER_EVENTS = {
@@ -37,6 +37,8 @@ def resolve_faults(
                 f"the {fault.kind} fault at {fault.at_s} s depends on logs that only one of the hosts sees; on several "
                 "hosts, no fault may use event_sources, and no network fault may use on_event"
             )
+        if isinstance(fault, Restart) and not fleet.towers_by_id.keys() >= set(selections["targets"]):
+            raise InputError(f"the restart fault at {fault.at_s} s has a target that is not a tower")
         faults.append(msgspec.structs.replace(fault, **selections))
     return faults
 

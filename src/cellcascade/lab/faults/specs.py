@@ -44,6 +44,10 @@ class Kill(Fault, frozen=True, kw_only=True, tag="kill"):
     """Send SIGTERM instead of SIGKILL."""
 
 
+class Restart(Fault, frozen=True, kw_only=True, tag="restart"):
+    """Start a new tower process, which takes over from the running one. It excuses no late or missing decision."""
+
+
 class Reboot(Fault, frozen=True, kw_only=True, tag="reboot"):
     """Kill the process, and start it with an empty watermark directory, as a reboot leaves tmpfs."""
 
@@ -122,14 +126,17 @@ class Degrade(NetworkFault, frozen=True, kw_only=True, tag="degrade"):
     """Keys of a [network.*] table, with their values during the fault."""
 
 
-AnyFault = Kill | Reboot | Pause | Throttle | Wipe | Restore | Corrupt | FillDisk | StepClock | Partition | Degrade
+UnplannedFault = (
+    Kill | Reboot | Pause | Throttle | Wipe | Restore | Corrupt | FillDisk | StepClock | Partition | Degrade
+)
+AnyFault = UnplannedFault | Restart
 
 
 class RandomFaults(Section, frozen=True):
     count: int = 0
     """Faults to draw from the seed. Kinds and roles are dealt evenly."""
     kinds: tuple[str, ...] = ()
-    """The default is every kind."""
+    """The default is every kind except `restart`, which cannot be drawn."""
     roles: Annotated[tuple[RoleName, ...], msgspec.Meta(min_length=1)] = ("tower", "hub", "core")
     min_duration_s: Positive = 1.0
     max_duration_s: Positive = 10.0

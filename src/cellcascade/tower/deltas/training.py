@@ -81,6 +81,11 @@ class TowerTrainer:
         self._reservoir.add_rows(rows)
         self.scorer.add_outcomes(rows)
 
+    def take_outcomes(self) -> LabelledRows | None:
+        """Remove and return the sample of the current period."""
+        reservoir, self._reservoir = self._reservoir, None
+        return reservoir.get_rows() if reservoir else None
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.scorer.run())

@@ -18,7 +18,7 @@ from cellcascade.generation.manifest import Signed
 from cellcascade.link.datagram.tower_link import PathEstimates
 from cellcascade.link.sockets import wait_until_readable
 from cellcascade.node.takeover import get_peer_credentials
-from cellcascade.tower.daemon import SocketState
+from cellcascade.tower.daemon import TowerState
 
 PROTOCOL_VERSION = 1
 _HEADER = struct.Struct("<BBI")
@@ -61,7 +61,7 @@ class DataLock(msgspec.Struct, tag=True):
 
 class Transfer(msgspec.Struct, tag=True):
     tower_id: str
-    state: SocketState | DataLock
+    state: TowerState | DataLock
 
 
 Message = Status | Offer | Grant | Commit | Refusal | Transfer

@@ -12,7 +12,7 @@ from cellcascade.errors import InputError
 from cellcascade.link.budget.tower_budget import BudgetPart
 from cellcascade.node.limits import measure_available_bytes
 from cellcascade.node.service_manager import announce_main_process, store_socket
-from cellcascade.tower.daemon import SocketState, Tower
+from cellcascade.tower.daemon import Tower, TowerState
 from cellcascade.tower.handover.channel import (
     Channel,
     Commit,
@@ -76,6 +76,8 @@ class Predecessor:
                         tasks.create_task(tower.release_connections(send_state, channel is self._successor))
         await asyncio.gather(*(tower.service.drain() for tower in self._towers.values()))
         if channel := self._successor:
+            for tower_id, tower in self._towers.items():
+                await tower.release_outcomes(partial(_send_state, channel, tower_id))
             await _wait_until(lambda: not channel.has_unsent_messages(), DRAIN_TIMEOUT_S)
             channel.socket.detach()  # Only the exit closes it, which tells the successor that it owns the disk.
 
@@ -166,7 +168,7 @@ class Predecessor:
             tower.link.set_budget_part(part)
 
 
-def _send_state(channel: Channel, tower_id: str, state: SocketState | DataLock, descriptor: int | None = None) -> None:
+def _send_state(channel: Channel, tower_id: str, state: TowerState | DataLock, descriptor: int | None = None) -> None:
     channel.send_message(Transfer(tower_id, state), descriptor)
 
 

@@ -55,7 +55,10 @@ class Successor:
         self._log.emit_event("takeover_started", predecessor_pid=channel.peer_pid)
         # A predecessor that hangs would keep this process from following a rollback.
         timer = asyncio.get_running_loop().call_later(_PREDECESSOR_EXIT_TIMEOUT_S, channel.kill_peer)
-        await self._receive_transfers(channel)
+        with contextlib.ExitStack() as deferrals:
+            for tower in self._towers.values():
+                deferrals.enter_context(tower.service.outcome_resolver.defer_outcomes())
+            await self._receive_transfers(channel)
         timer.cancel()
 
     async def adopt_stored_sockets(self, channel: Channel) -> None:

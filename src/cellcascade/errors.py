@@ -10,10 +10,6 @@ class InputError(ValueError):
     """A file, argument or message is invalid. The message names the cause and is shown to the user as it is."""
 
 
-class CallError(Exception):
-    """A call to another node returned no response."""
-
-
 def get_first_error(error: Exception) -> Exception:
     """Return the first failure of nested task groups."""
     return get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error

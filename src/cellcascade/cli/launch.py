@@ -9,7 +9,6 @@ import threading
 from pathlib import Path
 
 from cellcascade.background.pacing import Pacer
-from cellcascade.errors import InputError
 from cellcascade.node.limits import count_cores
 from cellcascade.node.service_manager import take_stored_socket
 from cellcascade.node.takeover import (
@@ -23,15 +22,16 @@ from cellcascade.node.takeover import (
 _OOM_SCORE_PATH = Path("/proc/self/oom_score_adj")
 
 
-def launch_daemon(role_name: str, description: str, arguments: list[str]) -> None:
-    options = _create_parser(role_name, description).parse_args(arguments)
+def prepare_daemon(role_name: str, description: str, arguments: list[str]) -> tuple[argparse.Namespace, Launch]:
+    parser = _create_parser(role_name, description)
+    options = parser.parse_args(arguments)
     if len(options.id) > (len(set(options.id)) if role_name == "tower" else 1):
-        raise InputError("--id may be repeated only for different towers")
+        parser.error("--id may be repeated only for different towers")
     gc.disable()  # Until the imports have ended. Collections would take an eighth of their time.
-    launch = _prepare_tower(options) if role_name == "tower" else Launch()
-    from cellcascade.cli.daemons import run_daemon
-
-    run_daemon(role_name, options, launch)
+    try:
+        return options, _prepare_tower(options) if role_name == "tower" else Launch()
+    except OSError as error:
+        parser.exit(2, f"error: cannot take over: {error}\n")
 
 
 def _prepare_tower(options: argparse.Namespace) -> Launch:
@@ -42,7 +42,7 @@ def _prepare_tower(options: argparse.Namespace) -> Launch:
     report_success = detach_process() if options.detach else None
     if (predecessor := connect_predecessor(path := get_handover_path(options.run_directory, options.id))) is None:
         if options.detach:
-            raise InputError(f"no running tower listens on {path}; release 0.4.3 needs a restart")
+            raise ConnectionError(f"no running tower listens on {path}; release 0.4.3 needs a restart")
         return Launch()
     cpu_limit, memory_limit = contextlib.ExitStack(), contextlib.ExitStack()
     with contextlib.suppress(OSError):  # If two models exhaust the memory, the kernel kills this process first.

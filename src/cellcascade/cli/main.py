@@ -5,8 +5,6 @@ import io
 import os
 import sys
 
-from cellcascade.errors import CallError, InputError
-
 DAEMON_HELP = {
     "tower": "Run one or more towers: answer decisions, escalate, train and follow generations.",
     "hub": "Run a hub machine: answer escalations, save and merge deltas, and relay generations.",
@@ -19,12 +17,19 @@ def main() -> None:
     os.environ.setdefault("OMP_NUM_THREADS", "1")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
-    try:
-        # Typer and Rich would add about 10 MB to each tower, so daemons parse their arguments without them.
-        if sys.argv[1:] and sys.argv[1] in DAEMON_HELP:
-            from cellcascade.cli.launch import launch_daemon
+    # Typer and Rich would add about 10 MB to each tower, so daemons parse their arguments without them.
+    if is_daemon := sys.argv[1:] and sys.argv[1] in DAEMON_HELP:
+        from cellcascade.cli.launch import prepare_daemon
 
-            launch_daemon(sys.argv[1], DAEMON_HELP[sys.argv[1]], sys.argv[2:])
+        options, launch = prepare_daemon(sys.argv[1], DAEMON_HELP[sys.argv[1]], sys.argv[2:])
+    from cellcascade.errors import InputError
+    from cellcascade.link.rpc import CallError
+
+    try:
+        if is_daemon:
+            from cellcascade.cli.daemons import run_daemon
+
+            run_daemon(sys.argv[1], options, launch)
         else:
             if isinstance(sys.stdout, io.TextIOWrapper):  # Users' names and labels may not fit the locale.
                 sys.stdout.reconfigure(errors="backslashreplace")

@@ -12,7 +12,6 @@ import msgspec
 from cellcascade import __version__
 from cellcascade.config.fleet import Role
 from cellcascade.errors import DECODE_ERRORS, InputError
-from cellcascade.errors import CallError as CallError
 
 RequestT = TypeVar("RequestT")
 ResponseT = TypeVar("ResponseT")
@@ -27,6 +26,10 @@ class Priority(Enum):
     """Like CONTROL, but the handler waits for news. On a tower link, it responds within MAX_LONG_POLL_S."""
     SYNC = "sync"
     """Bulk data that uses the budget that control messages and escalations leave."""
+
+
+class CallError(Exception):
+    """A call returned no response."""
 
 
 class UnreachableError(CallError):

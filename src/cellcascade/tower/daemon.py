@@ -19,7 +19,7 @@ from cellcascade.model.format.rows import decode_rows, encode_rows
 from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
 from cellcascade.node.directories import NodeDirectories
-from cellcascade.node.process import Component
+from cellcascade.node.process import Component, trim_heap
 from cellcascade.settings.store import SettingsStore
 from cellcascade.settings.sync import SettingsSync
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
@@ -121,6 +121,7 @@ class Tower:
         self._preloaded = None
         manifest, model = self.sync.preload_generation(signed)
         loaded_model = create_tower_model(manifest, model)
+        trim_heap()
         self._preloaded = loaded_model, await self._prepare_generation(manifest, model, loaded_model)
 
     def get_preloaded_generation(self) -> int:

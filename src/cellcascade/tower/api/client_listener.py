@@ -237,11 +237,12 @@ class ClientListener:
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
-        with self.listener or self._bind_socket() as self.listener:
+        listener = self.listener = self.listener or self._bind_socket()
+        with listener:
             try:
                 while not self._is_released:
                     try:
-                        client_socket, _ = await loop.sock_accept(self.listener)
+                        client_socket, _ = await loop.sock_accept(listener)
                     except OSError as error:
                         self._context.log.emit_event("client_accept_failed", "warning", error=str(error))
                         await asyncio.sleep(_ACCEPT_RETRY_S)
@@ -252,6 +253,7 @@ class ClientListener:
                         await asyncio.sleep(0)  # Lets that connection close before the next one opens.
                 await asyncio.Future()
             finally:
+                self.listener = None
                 for connection in self._connections.copy():
                     connection.close()
                 if not self._is_released:

@@ -12,6 +12,7 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 _NICE_INCREMENT = 10
 _SLICE_S = 0.001
@@ -21,6 +22,7 @@ _MIN_CPU_SHARE = 0.05
 _LOAD_WINDOW_S = 0.05
 _STARVATION_DELAY_S = 0.1
 _RAISED_PRIORITY_S = 5.0
+_STAT_PROCESSOR_INDEX = 36
 
 
 def lower_priority() -> None:
@@ -52,7 +54,7 @@ class Pacer:
 
     def __init__(self, core_count: float, pid: int, on_process_exit: Callable[[], None]) -> None:
         self._core_count = core_count
-        self._on_process_exit = on_process_exit
+        self._pid, self._on_process_exit = pid, on_process_exit
         self._tower_clock = ~pid << 3 | 2  # What clock_getcpuclockid(3) returns on Linux.
         self._tower_sample = time.monotonic(), time.clock_gettime(self._tower_clock)
         self._cpu_share = _SPARE_CPU_SHARE * core_count
@@ -107,3 +109,13 @@ class Pacer:
             spare_cores = self._core_count - (cpu_s - start_cpu_s) / (now_s - start_s)
             self._tower_sample, self._cpu_share = (now_s, cpu_s), max(_SPARE_CPU_SHARE * spare_cores, _MIN_CPU_SHARE)
         return True
+
+
+class SameCpuPacer(Pacer):
+    """Also follows the tower to its CPU. Two processes on one CPU cannot exhaust a quota of one core."""
+
+    def _update_share(self) -> bool:
+        with contextlib.suppress(OSError):
+            fields = Path(f"/proc/{self._pid}/stat").read_text().rpartition(")")[2].split()
+            os.environ.get("NOFOLLOW") or os.sched_setaffinity(0, [int(fields[_STAT_PROCESSOR_INDEX])])
+        return super()._update_share()

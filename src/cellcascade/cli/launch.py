@@ -8,7 +8,7 @@ import os
 import threading
 from pathlib import Path
 
-from cellcascade.background.pacing import Pacer
+from cellcascade.background.pacing import SameCpuPacer
 from cellcascade.node.limits import count_cores
 from cellcascade.node.service_manager import take_stored_socket
 from cellcascade.node.takeover import (
@@ -49,8 +49,8 @@ def _prepare_tower(options: argparse.Namespace) -> Launch:
         memory_limit.callback(_OOM_SCORE_PATH.write_text, _OOM_SCORE_PATH.read_text())
         _OOM_SCORE_PATH.write_text("1000")
     if pid := get_peer_credentials(predecessor)[0]:
-        cpu_limit.callback(_restore_policy, os.sched_getscheduler(0), os.sched_getparam(0))
-        pacer = Pacer(min(count_cores(), len(options.id)), pid, on_process_exit=cpu_limit.close)
+        cpu_limit.callback(_restore_policy, os.sched_getscheduler(0), os.sched_getparam(0), os.sched_getaffinity(0))
+        pacer = SameCpuPacer(min(count_cores(), len(options.id)), pid, on_process_exit=cpu_limit.close)
         cpu_limit.enter_context(pacer.limit_cpu())
 
     def start_serving() -> None:
@@ -61,9 +61,10 @@ def _prepare_tower(options: argparse.Namespace) -> Launch:
     return Launch(predecessor, None, report_success, cpu_limit.close, start_serving)
 
 
-def _restore_policy(policy: int, parameters: os.sched_param) -> None:
+def _restore_policy(policy: int, parameters: os.sched_param, cpus: set[int]) -> None:
     for thread in threading.enumerate():
         with contextlib.suppress(OSError):
+            os.sched_setaffinity(thread.native_id or 0, cpus)
             os.sched_setscheduler(thread.native_id or 0, policy, parameters)
 
 

@@ -13,6 +13,7 @@ from cellcascade.link.budget.tower_budget import compute_handshake_bytes
 from cellcascade.link.datagram import key_exchange
 from cellcascade.link.datagram.envelope import ENVELOPE_BYTES, FIRST_WORKER_CHANNEL, SessionTable
 from cellcascade.link.datagram.frames import CHUNK_BYTES, HEARTBEAT_RESPONSE
+from cellcascade.link.datagram.tower_link import TowerLink
 from cellcascade.link.rpc import RejectedError, RetryLaterError, UnreachableError
 from cellcascade.link.sockets import bind_socket
 from tests.link.network import BULK_ECHO, ECHO, LONG_ECHO, EchoRequest, EchoResponse, allocate_host, skip_without_ipv6
@@ -280,3 +281,15 @@ async def test_session_is_replaced_after_a_suspension_of_the_towers_clock(networ
     await tower.call_method("a0", ECHO, EchoRequest(), 20)
     tower.get_session("a0")._epoch_s += 8
     assert (await tower.call_method("a0", ECHO, EchoRequest(b"x"), 20)).data == b"x"
+
+
+async def test_sessions_of_failed_successors_do_not_displace_that_of_the_serving_process(network):
+    hub = await network.start_hub_machine()
+    serving = await network.start_component("serving", TowerLink(*network.create_node("t0")))
+    await wait_until(serving.list_live_machines)
+    session_id = serving.get_session("a0").session_id
+    for _ in range(4):
+        await serving.call_method("a0", ECHO, EchoRequest(), 20)
+        await wait_until((await network.start_tower()).list_live_machines)
+        await network.stop_node("t0")
+    assert session_id in [session.session_id for session in hub.list_sessions()] and len(hub.list_sessions()) == 3

@@ -1,4 +1,6 @@
 import asyncio
+import os
+import socket
 import struct
 
 import numpy as np
@@ -308,3 +310,30 @@ async def test_in_process_requests_keep_row_order_and_are_bounded(tower):
     many_rows = draw_features(MAX_QUEUED_ROWS)
     first, _, last = await asyncio.gather(*(tower.service.request_decisions(0, many_rows) for _ in range(3)))
     assert not first["error"].any() and (last["error"] == ErrorCode.OVERLOADED).all()
+
+
+async def test_successor_forwards_the_answer_to_an_escalation_in_flight(tower, client):
+    successor = type(tower)(tower.socket_path.with_name("next.sock"))
+    await successor.start_service()
+    for process in (tower, successor):
+        await process.activate_generation(1, threshold=2)
+    tower.held_responses = asyncio.Queue()
+    request = asyncio.create_task(client.request_decision(0, FEATURES[0]))
+    response = await tower.held_responses.get()
+
+    def send_state(state, descriptor):
+        if descriptor is None:
+            successor.service.listener.write_late_frames(state)
+        else:
+            (adopted := socket.socket(fileno=os.dup(descriptor))).setblocking(False)
+            successor.service.listener.adopt_connection(adopted, state)
+
+    await tower.service.listener.release_connections(send_state, lambda: True)
+    successor.now_ns = tower.now_ns
+    assert (await client.request_decision(0, FEATURES[1])).source is Source.ESCALATED and not request.done()
+    tower.link.deliver_response(response)
+    assert (await request).probabilities == pytest.approx(
+        compute_expected(create_pair(1).hub, FEATURES[:1])[0], abs=1e-4
+    )
+    assert tower.context.metrics["decisions_total"] == successor.context.metrics["decisions_total"] == 1
+    await successor.stop_service()

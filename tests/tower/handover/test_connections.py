@@ -1,0 +1,135 @@
+"""Established connections continue in the next process, wherever they are in their streams."""
+
+import json
+import os
+import signal
+import socket
+from collections import Counter
+from http.client import HTTPResponse
+
+import numpy as np
+import pytest
+
+from cellcascade.protocol.client import FrameDecoder, FrameKind, build_requests, encode_frame, get_decision_dtype
+from tests.cascade import FEATURE_COUNT, compute_expected, create_pair, draw_features
+from tests.waiting import block_until
+
+FEATURES = draw_features(1)
+BODY = json.dumps({"inputs": [{"name": "features", "datatype": "FP32", "shape": [1, 8], "data": FEATURES[0].tolist()}]})
+REQUEST = f"POST /v2/models/handoff/infer HTTP/1.1\r\nHost: tower\r\nContent-Length: {len(BODY)}\r\n\r\n{BODY}".encode()
+LONG_DRAIN = 'resolve_name("cellcascade.tower.handover.predecessor").DRAIN_TIMEOUT_S = 60'
+
+
+def encode_requests(request_ids, width=FEATURE_COUNT):
+    features = np.tile(np.resize(FEATURES, width), (len(request_ids), 1))
+    return encode_frame(FrameKind.REQUESTS, width, build_requests(request_ids, 0, 0, features).tobytes())
+
+
+def read_records(connection, count, decoder=None):
+    """Return the decision records, and the number of frames of each kind."""
+    decoder, records, kind_counts = decoder or FrameDecoder(), [], Counter()
+    while len(records) < count:
+        assert (data := connection.recv(1 << 16))
+        for kind, width, payload in decoder.decode_frames(data):
+            kind_counts[kind] += 1
+            records += list(np.frombuffer(payload, get_decision_dtype(width))) if kind == FrameKind.DECISIONS else []
+    return records, kind_counts
+
+
+def read_response(connection, stream):
+    response = HTTPResponse(connection)
+    response.fp = stream
+    response.begin()
+    outputs = {item["name"]: item["data"] for item in json.loads(stream.read(response.length))["outputs"]}
+    response.fp = None
+    assert outputs["probabilities"] == pytest.approx(compute_expected(create_pair(1).tower, FEATURES)[0], abs=1e-4)
+
+
+def test_native_connections_keep_their_schema_partial_frame_and_unsent_responses(tower):
+    predecessor = tower.start_serving()
+    partial, unread = tower.connect_socket(), tower.connect_socket()
+    partial.sendall(encode_frame(FrameKind.CLIENT_SCHEMA, 0, b'{"ignore_unknown": true}') + encode_requests([1]))
+    assert read_records(partial, 1)[1][FrameKind.SCHEMA] == 1
+    partial.sendall((frame := encode_requests([2], FEATURE_COUNT + 1))[:15])
+    for start in range(0, 20_000, 100):  # The responses exceed the socket's buffer.
+        unread.sendall(encode_requests(range(start, start + 100)))
+
+    tower.start_serving("--take-over")
+
+    assert predecessor.wait(60) == 0
+    partial.sendall(frame[15:])
+    (record,), kind_counts = read_records(partial, 1)
+    assert (record["request_id"], record["error"], kind_counts[FrameKind.SCHEMA]) == (2, 0, 0)
+    assert sorted(record["request_id"] for record in read_records(unread, 20_000)[0]) == list(range(20_000))
+
+
+def test_successor_accepts_an_outcome_for_a_decision_of_its_predecessor(tower):
+    tower.start_serving()
+    with tower.connect_client() as client:
+        first = client.request_decision(0, FEATURES[0])
+        tower.start_serving("--take-over")
+        client.report_outcomes_by_id([first.request_id], [1])
+
+
+def test_http_connections_continue_when_idle_incomplete_or_pipelined(tower):
+    predecessor = tower.start_serving(patch=LONG_DRAIN)
+    idle, incomplete, unused = (tower.connect_socket(is_http=True) for _ in range(3))
+    streams = {connection: tower.enter_context(connection.makefile("rb")) for connection in (idle, incomplete, unused)}
+    for connection in (idle, incomplete):
+        connection.sendall(REQUEST + (REQUEST[:-20] if connection is incomplete else b""))
+        read_response(connection, streams[connection])
+
+    tower.start_process("--take-over")
+
+    block_until(lambda: tower.read_events("takeover_started"))
+    idle.sendall(REQUEST)
+    read_response(idle, streams[idle])
+    assert predecessor.poll() is None and len(tower.read_events("generation_activated")) == 1
+    incomplete.sendall(REQUEST[-20:] + 30 * REQUEST + REQUEST[:10])
+    assert predecessor.wait(60) == 0
+    incomplete.sendall(REQUEST[10:])
+    for _ in range(32):
+        read_response(incomplete, streams[incomplete])
+    unused.sendall(REQUEST.replace(b"Host:", b"Connection: close\r\nHost:"))
+    read_response(unused, streams[unused])
+    assert streams[unused].read() == b""
+
+
+def test_request_that_never_ends_does_not_keep_the_predecessor(tower):
+    predecessor = tower.start_serving(patch=LONG_DRAIN.replace("60", "0.1"))
+    stream = tower.enter_context((connection := tower.connect_socket(is_http=True)).makefile("rb"))
+    connection.sendall(REQUEST + REQUEST[:-20])
+    read_response(connection, stream)
+    tower.start_serving("--take-over")
+    assert predecessor.wait(60) == 0
+
+
+def test_sockets_wait_in_the_descriptor_store_of_systemd(tower):
+    manager = tower.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+    manager.bind(address := str(tower.directory / "notify"))
+    manager.settimeout(60)
+    environment = os.environ | {"NOTIFY_SOCKET": address}
+    predecessor = tower.start_serving(env=environment)
+    native, http = tower.connect_socket(), tower.connect_socket(is_http=True)
+    native.sendall(encode_requests([1]) + (frame := encode_requests([2]))[:15])
+    http.sendall(REQUEST)
+    read_records(native, 1)
+    read_response(http, stream := tower.enter_context(http.makefile("rb")))
+
+    predecessor.send_signal(signal.SIGTERM)
+
+    text, (descriptor,), _, _ = socket.recv_fds(manager, 100, 1)
+    tower.callback(os.close, descriptor)
+    assert text.split() == [b"FDSTORE=1", b"FDNAME=handover", b"FDPOLL=0"] and predecessor.wait(60) == 0
+    native.sendall(frame[15:])
+    http.sendall(REQUEST)
+    (new := tower.connect_socket()).sendall(encode_requests([3]))
+    patch = f'os.dup2({descriptor}, 3); os.environ.update(LISTEN_PID=str(os.getpid()), LISTEN_FDNAMES="handover")'
+    patch += '; resolve_name("cellcascade.tower.handover.successor")._STORED_SOCKETS_TIMEOUT_S = 60'
+    tower.start_serving(patch=patch, env=environment, pass_fds=[descriptor])
+    assert [read_records(connection, 1)[0][0]["request_id"] for connection in (native, new)] == [2, 3]
+    read_response(http, stream)
+    assert manager.recv(100).split() == [b"FDSTOREREMOVE=1", b"FDNAME=handover"]
+
+    assert tower.start_process("--detach", env=environment).wait(60) == 0
+    assert manager.recv(100) == b"MAINPID=%d" % tower.read_events("handover_committed")[0]["successor_pid"]

@@ -1,0 +1,119 @@
+"""Either process fails at each step of a handover."""
+
+import os
+import signal
+
+import pytest
+
+from tests.cascade import draw_features
+from tests.waiting import block_until
+
+STEPS = {
+    "imports": '"cli.daemons", "run_daemon"',
+    "model": '"tower.daemon:Tower", "preload_generation"',
+    "sessions": '"link.datagram.tower_link:TowerLink", "set_estimates"',
+}
+FEATURES = draw_features(1)[0]
+
+
+def start_stopped_successor(tower, step, option="--take-over"):
+    tower.wait_until_stopped(process := tower.start_process(option, patch=f"signal_before({STEPS[step]}, 19)"))
+    return process
+
+
+def test_successors_that_die_leave_the_tower_serving_and_replaceable(tower):
+    predecessor = tower.start_serving()
+    with tower.connect_client() as client:
+        for count, target in enumerate(STEPS.values(), start=1):
+            assert tower.start_process("--detach", patch=f"signal_before({target}, 9)").wait(60) == 1
+            block_until(lambda count=count: len(tower.read_events("handover_failed")) == count)
+            assert client.request_decision(0, FEATURES).generation == 1 and predecessor.poll() is None
+        assert tower.start_process("--detach").wait(60) == 0 and predecessor.wait(60) == 0
+        assert client.request_decision(0, FEATURES).generation == 1
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_successor_that_hangs_is_killed(tower, step):
+    patch = """
+import asyncio
+timeouts, create_timeout = {}, asyncio.timeout
+asyncio.timeout = lambda delay_s: timeouts.__setitem__(delay_s, create_timeout(delay_s)) or timeouts[delay_s]
+timeout_s = resolve_name("cellcascade.tower.handover.predecessor").PREPARATION_TIMEOUT_S
+signal.signal(signal.SIGUSR1, lambda *_: timeouts[timeout_s].reschedule(0))
+"""
+    predecessor = tower.start_serving(patch=patch)
+    successor = start_stopped_successor(tower, step)
+    block_until(lambda: tower.read_events("handover_started"))
+    assert tower.request_generation() == 1
+    predecessor.send_signal(signal.SIGUSR1)  # The timeout expires now.
+    assert successor.wait(60) == -signal.SIGKILL
+    assert "was not ready within 80 s" in tower.read_log() and tower.request_generation() == 1
+
+
+def test_second_successor_and_a_start_without_the_option_are_refused(tower):
+    predecessor, first = tower.start_serving(), start_stopped_successor(tower, "model")
+    assert tower.start_process("--take-over").wait(60) == 1 and "another handover is in progress" in tower.read_log()
+    assert tower.start_process().wait(60) == 2 and "to replace it, add --take-over" in tower.read_log()
+    first.send_signal(signal.SIGCONT)
+    assert predecessor.wait(60) == 0 and tower.request_generation() == 1 and first.poll() is None
+
+
+def test_successor_that_cannot_load_the_model_changes_no_file(tower):
+    tower.start_serving()
+    path = max((tower.directory / "data/tower/blobs").iterdir(), key=lambda path: path.read_bytes()[0] > 200)
+    path.write_bytes(damaged := bytes(path.stat().st_size))
+    assert tower.start_process("--detach").wait(60) == 1 and "cannot load the active generation" in tower.read_log()
+    assert tower.request_generation() == 1 and path.read_bytes() == damaged
+
+
+def test_handover_is_refused_without_memory_for_a_second_model(tower):
+    tower.start_serving(patch='resolve_name("cellcascade.tower.handover.predecessor").measure_available_bytes = int')
+    assert tower.start_process("--detach").wait(60) == 1 and "a second model needs" in tower.read_log()
+    assert tower.request_generation() == 1
+
+
+def test_successor_that_has_missed_stored_settings_does_not_take_over(tower):
+    tower.start_serving()
+    successor = start_stopped_successor(tower, "model")
+    os.utime(tower.directory / "etc/credentials/tower/ca.pem", (0, 0))
+    successor.send_signal(signal.SIGCONT)
+    assert successor.wait(60) == 1 and "have changed during the handover" in tower.read_log()
+    assert tower.request_generation() == 1
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_successor_of_a_crashed_process_serves_no_generation_below_its_watermark(tower, step):
+    predecessor, successor = tower.start_serving(), start_stopped_successor(tower, step)
+    predecessor.kill()
+    predecessor.wait()
+    tower.store_generation(2)  # As if the predecessor had activated it last.
+    successor.send_signal(signal.SIGCONT)
+    assert block_until(tower.request_generation) == 2
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_successor_gets_the_disk_from_a_predecessor_that_fails_after_the_commit(tower, signal_number):
+    target = '"tower.daemon:Tower", "release_connections"'
+    predecessor = tower.start_serving(patch=f"signal_before({target}, {signal_number})")
+    tower.start_serving(
+        "--take-over", patch='resolve_name("cellcascade.tower.handover.successor")._PREDECESSOR_EXIT_TIMEOUT_S = 0.1'
+    )
+    assert predecessor.wait(60) == -signal.SIGKILL and tower.request_generation() == 1
+
+
+def test_without_a_running_process_only_the_foreground_option_starts(tower):
+    assert tower.start_process("--detach").wait(60) == 1 and "no running tower listens" in tower.read_log()
+    tower.start_serving("--take-over")
+
+
+def test_successor_restores_its_scheduling_and_memory_priorities(tower):
+    def read_priorities(pid):
+        with open(f"/proc/{pid}/oom_score_adj") as file:
+            return os.sched_getscheduler(pid), os.sched_getaffinity(pid), os.getpriority(0, pid), file.read()
+
+    expected = read_priorities(tower.start_serving().pid)
+    successor = start_stopped_successor(tower, "model")
+    assert read_priorities(successor.pid)[::3] in [(os.SCHED_IDLE, "1000\n"), (os.SCHED_BATCH, "1000\n")]
+    successor.send_signal(signal.SIGCONT)
+    block_until(lambda: len(tower.read_events("generation_activated")) == 2)
+    assert read_priorities(successor.pid) == expected

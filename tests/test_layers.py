@@ -24,7 +24,7 @@ LAYERS = [
 ROLE_LAYERS = {
     "core": [
         {"daemon"},
-        {"service", "settings_service", "dashboard"},
+        {"service", "settings_service", "dashboard", "decision_queries"},
         {
             "operator_service",
             "release_server",
@@ -45,12 +45,12 @@ ROLE_LAYERS = {
         {"process"},
         {"handover"},
         {"daemon"},
-        {"api", "generations"},
+        {"api", "generations", "log"},
         {"decisions"},
         {"escalation", "deltas"},
         {"row"},
     ],
-    "hub": [{"daemon"}, {"deltas", "escalation", "generations"}, {"topology", "coalescer"}],
+    "hub": [{"daemon"}, {"deltas", "escalation", "generations", "query_relay"}, {"topology", "coalescer"}],
 }
 
 

@@ -9,6 +9,7 @@ import math
 import os
 import select
 import signal
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -112,10 +113,16 @@ class Pacer:
 
 
 class SameCpuPacer(Pacer):
-    """Also follows the tower to its CPU. Two processes on one CPU cannot exhaust a quota of one core."""
+    """Also follows the tower to its CPU."""
 
     def _update_share(self) -> bool:
-        with contextlib.suppress(OSError):
-            fields = Path(f"/proc/{self._pid}/stat").read_text().rpartition(")")[2].split()
-            os.environ.get("NOFOLLOW") or os.sched_setaffinity(0, [int(fields[_STAT_PROCESSOR_INDEX])])
+        move_to_cpu_of(self._pid)
         return super()._update_share()
+
+
+def move_to_cpu_of(pid: int) -> None:
+    """Two processes on one CPU cannot exhaust a quota of one core, and their priorities decide which one waits."""
+    with contextlib.suppress(OSError):
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        for thread in threading.enumerate():
+            os.sched_setaffinity(thread.native_id or 0, [int(fields[_STAT_PROCESSOR_INDEX])])

@@ -1,10 +1,12 @@
 """Parses a daemon's arguments, and prepares its process for the imports. Only the standard library is loaded so far."""
 
 import argparse
+import atexit
 import contextlib
 import functools
 import gc
 import os
+import signal
 import threading
 from pathlib import Path
 
@@ -23,6 +25,7 @@ _OOM_SCORE_PATH = Path("/proc/self/oom_score_adj")
 
 
 def prepare_daemon(role_name: str, description: str, arguments: list[str]) -> tuple[argparse.Namespace, Launch]:
+    signal.signal(signal.SIGALRM, signal.SIG_IGN)  # Ends the pauses of `main`.
     parser = _create_parser(role_name, description)
     options = parser.parse_args(arguments)
     if len(options.id) > (len(set(options.id)) if role_name == "tower" else 1):
@@ -52,6 +55,7 @@ def _prepare_tower(options: argparse.Namespace) -> Launch:
         cpu_limit.callback(_restore_policy, os.sched_getscheduler(0), os.sched_getparam(0), os.sched_getaffinity(0))
         pacer = SameCpuPacer(min(count_cores(), len(options.id)), pid, on_process_exit=cpu_limit.close)
         cpu_limit.enter_context(pacer.limit_cpu())
+        atexit.register(cpu_limit.close)
 
     def start_serving() -> None:
         cpu_limit.close()

@@ -3,6 +3,8 @@
 import gc
 import io
 import os
+import select
+import signal
 import sys
 
 DAEMON_HELP = {
@@ -12,6 +14,13 @@ DAEMON_HELP = {
 }
 
 
+def _pause_periodically(*_: object) -> None:
+    """Use a tenth of a core until `prepare_daemon` has found the serving process, which shares the CPU quota."""
+    select.select([], [], [], 0.009)
+    signal.signal(signal.SIGALRM, _pause_periodically)
+    signal.setitimer(signal.ITIMER_REAL, 0.001)
+
+
 def main() -> None:
     # NumPy, PyTorch and ONNX Runtime read these at import. Thread pools would exhaust a CPU quota in bursts.
     os.environ.setdefault("OMP_NUM_THREADS", "1")
@@ -19,6 +28,8 @@ def main() -> None:
     os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
     # Typer and Rich would add about 10 MB to each tower, so daemons parse their arguments without them.
     if is_daemon := sys.argv[1:] and sys.argv[1] in DAEMON_HELP:
+        if {"--take-over", "--detach"} & {*sys.argv}:
+            _pause_periodically()
         from cellcascade.cli.launch import prepare_daemon
 
         options, launch = prepare_daemon(sys.argv[1], DAEMON_HELP[sys.argv[1]], sys.argv[2:])

@@ -83,10 +83,15 @@ class Tower:
         service.replay.load_baseline = sync.load_baseline
         service.replay.on_earlier_model = trainer.scorer.set_baseline
         trainer.list_requests = service.replay.recent_rows.list_features
+        decision_log = DecisionLog(context, service.history)
+        responder = QueryResponder(context, link, decision_log)
+        telemetry.on_queries = responder.set_queries
         self._disk_components: list[Component] = [
             sender,
             trainer,
             service.replay,
+            decision_log,
+            responder,
             sync,
             telemetry,
             SettingsSync(context, link, Router(), settings),

@@ -7,9 +7,9 @@ import pytest
 
 from cellcascade.config.links import LinkSettings
 from cellcascade.link.budget.buckets import LinkBudget, TrafficClass, compute_link_rate
-from cellcascade.link.budget.tower_budget import BudgetPart, build_tower_limits
+from cellcascade.link.budget.tower_budget import BudgetPart, build_tower_limits, select_budget_part
 
-SETTINGS = LinkSettings()
+LIMITS = build_tower_limits(LinkSettings())
 WHOLE, SHARED, BORROWED, DRAINING, RESTARTED = BudgetPart
 HANDOVER = [{0: WHOLE, 20: SHARED, 23: DRAINING, 28: None}, {19: DRAINING, 20.5: BORROWED, 23: RESTARTED, 43: WHOLE}]
 FAILED_HANDOVER = [{0: WHOLE, 20: SHARED, 23: RESTARTED, 43: WHOLE}, {19: DRAINING, 20.5: BORROWED, 23: None}]
@@ -18,14 +18,14 @@ CRASH = [{0: WHOLE, 23: None}, {23.3: RESTARTED, 43.3: WHOLE}]
 
 def measure_window_ratio(schedules, budget_mbps, burst_s):
     """Each schedule has the budget parts of one process by time. Escalations and transfers start at `burst_s`."""
-    rate, budgets, responses, packets = compute_link_rate(budget_mbps, build_tower_limits(SETTINGS)), {}, [], []
+    rate, budgets, responses, packets = compute_link_rate(budget_mbps, LIMITS), {}, [], []
     for now_s in np.arange(0, 45, 0.02).round(2).tolist():
         for index, schedule in enumerate(schedules):
             if now_s in schedule and schedule[now_s] is None:
                 del budgets[index]
             elif now_s in schedule:
-                limits = build_tower_limits(SETTINGS, schedule[now_s])
-                budgets.setdefault(index, LinkBudget(limits, False, rate, now_s)).set_limits(limits, now_s)
+                limits = select_budget_part(LIMITS, schedule[now_s])
+                budgets.setdefault(index, LinkBudget(limits, False, rate, now_s)).set_limits(limits, rate, now_s)
         while responses and responses[0][0] <= now_s:
             _, index, traffic_class = heapq.heappop(responses)
             packets.append((now_s, 900))
@@ -55,6 +55,6 @@ def test_two_whole_budgets_exceed_it():
 
 def test_the_parts_of_the_two_processes_add_up_to_the_whole():
     def sum_limits(*parts):
-        return np.sum([limit for part in parts for limit in build_tower_limits(SETTINGS, part).values()], axis=0)
+        return np.sum([limit for part in parts for limit in select_budget_part(LIMITS, part).values()], axis=0)
 
     assert sum_limits(SHARED, BORROWED) == pytest.approx(sum_limits(WHOLE))

@@ -17,7 +17,7 @@ from cellcascade.admin.deployment import create_deployment
 from cellcascade.client import NotReadyError, TowerClient
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
 from cellcascade.generation.model_store import save_model
-from cellcascade.generation.signing import sign_record
+from cellcascade.generation.signing import compute_manifest_hash, sign_record
 from cellcascade.link.identity.credentials import load_credentials
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
@@ -51,6 +51,7 @@ class TowerProcesses(contextlib.ExitStack):
         towers = (Tower(id="tower", hub="hub", http_host=host, http_port=port),)
         cores, hubs = (CoreNode(id="core", host=host),), (Hub("hub", machines),)
         create_deployment(directory / "etc", Fleet(format_version=1, cores=cores, hubs=hubs, towers=towers))
+        self._parent_hash = None
         self.store_generation(1)
 
     def store_generation(self, number):
@@ -59,7 +60,9 @@ class TowerProcesses(contextlib.ExitStack):
             load_credentials(self.directory / "etc/credentials/core").keyring,
         )
         save_model(BlobStore(FileDisk(self.directory / "data/tower")), pair.tower)
-        signed = sign_record(create_manifest(number, pair), keyring)
+        manifest = msgspec.structs.replace(create_manifest(number, pair), parent_hash=self._parent_hash)
+        signed = sign_record(manifest, keyring)
+        self._parent_hash = compute_manifest_hash(signed)
         FileDisk(self.directory / "run/tower").write_file("activation", msgspec.msgpack.encode(signed))
 
     def start_process(self, *options, patch="", **popen_arguments):

@@ -29,7 +29,8 @@ def read_records(connection, count, decoder=None):
     """Return the decision records, and the number of frames of each kind."""
     decoder, records, kind_counts = decoder or FrameDecoder(), [], Counter()
     while len(records) < count:
-        assert (data := connection.recv(1 << 16))
+        data = connection.recv(1 << 16)
+        assert data, "the tower has closed the connection"
         for kind, width, payload in decoder.decode_frames(data):
             kind_counts[kind] += 1
             records += list(np.frombuffer(payload, get_decision_dtype(width))) if kind == FrameKind.DECISIONS else []

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from tests.cascade import draw_features
+from tests.cascade import create_pair, draw_features
 from tests.waiting import block_until
 
 STEPS = {
@@ -60,8 +60,8 @@ def test_second_successor_and_a_start_without_the_option_are_refused(tower):
 
 def test_successor_that_cannot_load_the_model_changes_no_file(tower):
     tower.start_serving()
-    path = max((tower.directory / "data/tower/blobs").iterdir(), key=lambda path: path.read_bytes()[0] > 200)
-    path.write_bytes(damaged := bytes(path.stat().st_size))
+    path = tower.directory / "data/tower/blobs" / create_pair(1).tower.spec.tensors[0].blob.sha256
+    path.write_bytes(damaged := b"x" * path.stat().st_size)
     assert tower.start_process("--detach").wait(60) == 1 and "cannot load the active generation" in tower.read_log()
     assert tower.request_generation() == 1 and path.read_bytes() == damaged
 

@@ -61,20 +61,25 @@ class _HubConnection:
             self.free_slots[TrafficClass.CONTROL if slot % 2 else TrafficClass.SYNC].put_nowait(slot)
 
     def get_estimates(self) -> PathEstimates:
-        model, losses, sessions = self.scheduler.model, self.scheduler.losses, self.sessions
+        model, losses, credit = self.scheduler.model, self.scheduler.losses, self.sessions.credit
         return PathEstimates(
             (model.rate_bytes_per_s, model.uplink_bytes_per_s, losses.policed_bytes_per_s),
             (losses.lost_count, losses.exchange_count),
             self.scheduler.mtu.size_bytes,
-            (sessions.mean_demand_bytes_per_s, sessions.peak_demand_bytes_per_s),
+            (credit.mean_demand, credit.peak_demand),
         )
 
     def set_estimates(self, estimates: PathEstimates) -> None:
-        model, losses, sessions, mtu = self.scheduler.model, self.scheduler.losses, self.sessions, self.scheduler.mtu
+        model, losses, credit, mtu = (
+            self.scheduler.model,
+            self.scheduler.losses,
+            self.sessions.credit,
+            self.scheduler.mtu,
+        )
         model.rate_bytes_per_s, model.uplink_bytes_per_s, losses.policed_bytes_per_s = estimates.rates_bytes_per_s
         losses.lost_count, losses.exchange_count = estimates.loss_counts
         mtu.size_bytes = min(max(estimates.mtu_bytes, mtu.min_bytes), mtu.max_bytes)
-        sessions.mean_demand_bytes_per_s, sessions.peak_demand_bytes_per_s = estimates.demands_bytes_per_s
+        credit.mean_demand, credit.peak_demand = estimates.demands_bytes_per_s
 
 
 class TowerLink(Transport):
@@ -110,8 +115,9 @@ class TowerLink(Transport):
 
     def set_budget_part(self, part: BudgetPart) -> None:
         """RESTARTED becomes WHOLE after RESTARTED_TIME_S."""
-        now_s = time.monotonic()
-        self.scheduler.set_budget_part(part, now_s)
+        credit, now_s = self._home.sessions.credit, time.monotonic()
+        credit.budget_part = part
+        credit.update_rate(now_s)
         self._budget_timer.set_time(now_s + RESTARTED_TIME_S if part is BudgetPart.RESTARTED else math.inf)
 
     def is_within_budget_part(self) -> bool:

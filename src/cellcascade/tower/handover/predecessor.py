@@ -8,6 +8,7 @@ import socket
 from collections.abc import Callable
 from functools import partial
 
+from cellcascade.background.pacing import lower_priority, move_to_cpu_of
 from cellcascade.errors import InputError
 from cellcascade.link.budget.tower_budget import BudgetPart
 from cellcascade.node.limits import measure_available_bytes
@@ -76,6 +77,8 @@ class Predecessor:
                         tasks.create_task(tower.release_connections(send_state, channel is self._successor))
         await asyncio.gather(*(tower.service.drain() for tower in self._towers.values()))
         if channel := self._successor:
+            lower_priority()
+            move_to_cpu_of(channel.peer_pid)
             for tower_id, tower in self._towers.items():
                 await tower.release_outcomes(partial(_send_state, channel, tower_id))
             await _wait_until(lambda: not channel.has_unsent_messages(), DRAIN_TIMEOUT_S)

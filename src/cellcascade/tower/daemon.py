@@ -34,6 +34,8 @@ from cellcascade.tower.deltas.sender import DeltaSender
 from cellcascade.tower.deltas.tower_model import TowerModel, create_tower_model
 from cellcascade.tower.deltas.training import TowerTrainer
 from cellcascade.tower.generations.sync import ACTIVATION_FILE, TowerGenerationSync
+from cellcascade.tower.log.responder import QueryResponder
+from cellcascade.tower.log.writer import DecisionLog
 
 
 class RecentDecisions(msgspec.Struct, tag=True):

@@ -35,7 +35,7 @@ UMask=0007
 CPUQuota={cpu_percent}%
 # An exhausted quota stalls the process until the period ends. The default of 100 ms exceeds the deadlines.
 CPUQuotaPeriodSec=10ms
-# Hub workers raise their priority above that of the control process.
+# Hub workers and the event loop of a tower raise their priority above that of background work.
 LimitNICE=-10
 NoNewPrivileges=yes
 PrivateTmp=yes
@@ -54,6 +54,10 @@ ExecReload={COMMAND.format(role=Role.TOWER)} --detach
 NotifyAccess=all
 # A restart leaves no time with two processes, so systemd holds the sockets in between.
 FileDescriptorStoreMax=1
+# Between units, the weight decides and the niceness does not. CPUQuota still limits the tower to one core.
+CPUWeight=10000
+# By default, the instances of a template have a slice of their own, in which the weight would have no competitor.
+Slice=system.slice
 """
 
 ARCHIVE_SETTINGS = f"""\

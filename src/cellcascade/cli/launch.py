@@ -57,12 +57,12 @@ def _prepare_tower(options: argparse.Namespace) -> Launch:
         cpu_limit.enter_context(pacer.limit_cpu())
         atexit.register(cpu_limit.close)
 
-    def start_serving() -> None:
+    def restore_priorities() -> None:
         cpu_limit.close()
         with contextlib.suppress(OSError):
             memory_limit.close()
 
-    return Launch(predecessor, None, report_success, cpu_limit.close, start_serving)
+    return Launch(predecessor, None, report_success, cpu_limit.close, restore_priorities)
 
 
 def _restore_policy(policy: int, parameters: os.sched_param, cpus: set[int]) -> None:

@@ -14,6 +14,8 @@ class StoredGenerations(Protocol):
 
     list_pending_lineages: Callable[[], set[int] | None]
     """Set by the delta service: returns the lineages of the machine's deltas, or None until it has loaded them."""
+    lineage_heads: dict[int, int]
+    """Set by the delta service: the generation to download for each of those lineages, if the machine has none."""
 
     def get_lineages(self) -> dict[int, int]:
         """Return the lineage of each stored generation."""
@@ -46,6 +48,9 @@ class GenerationView(Protocol):
 
     def get_released(self) -> int:
         """Return the generation that is released to all towers, or 0. It is below the head during a canary trial."""
+
+    def is_lineage_stored(self, lineage: int) -> bool:
+        """Return whether a write quorum of hubs stores a generation of `lineage`, or the core predates quorums."""
 
     def get_jumps(self) -> Jumps:
         """Return the jumps of numbers that the machine's newest release lists."""

@@ -23,8 +23,8 @@ class Launch:
     """Set in a detached process. It ends the command that has started it."""
     stop_yielding: Callable[[], None] = lambda: None
     """Ends the limit on the CPU time of a successor."""
-    start_serving: Callable[[], None] = lambda: None
-    """Gives the process the priorities of one that answers requests."""
+    restore_priorities: Callable[[], None] = lambda: None
+    """Also ends its preference as a victim when memory is exhausted."""
 
 
 def get_handover_path(run_directory: Path, tower_ids: list[str]) -> Path:

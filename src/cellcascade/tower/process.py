@@ -1,10 +1,12 @@
 """The life of a tower process: it gets the link, the sockets and the disk, and passes them on when it ends."""
 
 import asyncio
+import functools
 import signal
 from pathlib import Path
 
 from cellcascade.link.budget.tower_budget import BudgetPart
+from cellcascade.node.priority import raise_priority
 from cellcascade.node.process import drain_before_cancel
 from cellcascade.node.takeover import Launch, get_handover_path
 from cellcascade.tower.api.client_listener import bind_unix_socket
@@ -34,14 +36,18 @@ async def run_towers(towers: dict[str, Tower], run_directory: Path, launch: Laun
 
 
 async def _start_towers(towers: dict[str, Tower], launch: Launch, is_restart: bool) -> None:
-    successor = Successor(towers, launch)
+    @functools.cache  # Runs once.
+    def raise_priorities() -> None:
+        launch.restore_priorities()
+        next(iter(towers.values())).context.metrics["event_loop_niceness"] = raise_priority()
+
+    successor = Successor(towers, launch, on_commit=raise_priorities)
     if launch.predecessor:
         await successor.take_over(Channel(launch.predecessor))
-    else:
-        for tower in towers.values():
-            await tower.preload_stored_generation()
-    launch.start_serving()
+    raise_priorities()
     for tower in towers.values():
+        if not launch.predecessor:
+            await tower.preload_stored_generation()
         if tower.service.active is None:
             tower.context.log.emit_event("node_started")
             tower.link.set_budget_part(BudgetPart.RESTARTED if is_restart else BudgetPart.WHOLE)

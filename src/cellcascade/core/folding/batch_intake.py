@@ -15,7 +15,7 @@ from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.delta.merge import BatchSum
 from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchHeader, BatchOffer, Overlap
-from cellcascade.delta.records import Batch, DeltaId, Receipt, ReceiptEntry
+from cellcascade.delta.records import Batch, DeltaId, ReceiptEntry
 from cellcascade.errors import InputError
 from cellcascade.generation.operator_messages import DeltaReport
 from cellcascade.link.rpc import Peer, RetryLaterError, Router
@@ -73,7 +73,7 @@ class BatchIntake:
         self._uploads: dict[str, _Upload] = {}
         self._pending_ids: dict[BlobRef, set[DeltaId]] = {}
         """By receipt, the deltas of the pending folds."""
-        self._reports = DeltaReports(context, status)
+        self.reports = DeltaReports(context, status)
         router.add_handler(OFFER_BATCH, self._handle_offer)
         router.add_handler(SUBMIT_BATCH, self._handle_chunk)
 
@@ -87,7 +87,7 @@ class BatchIntake:
         for round_ in self._list_rounds():
             if entry := round_.entries.get(delta_id):
                 return DeltaReport("queued", entry=entry, machine_ids=entry.machine_ids)
-        return self._reports.build_report(delta_id)
+        return self.reports.build_report(delta_id)
 
     async def select_pending_deltas(self, snapshot: Snapshot, folded_ids: Iterable[DeltaId]) -> set[DeltaId]:
         """Return those of `folded_ids` whose fold may not be final. A fold that was read back has unknown ancestors."""
@@ -95,12 +95,10 @@ class BatchIntake:
         if any(number < snapshot.state.min_generation for number in numbers):
             return set(folded_ids)
         pending_ids = {}
-        for ref in (snapshot.manifests[number].receipt for number in numbers):
-            if (delta_ids := self._pending_ids.get(ref)) is None:
-                data = await self._replica.blobs.read_blob(ref)
-                receipt = await asyncio.to_thread(msgspec.msgpack.Decoder(Receipt).decode, data)
-                delta_ids = {entry.id for entry in receipt.entries}
-            pending_ids[ref] = delta_ids
+        for manifest in (snapshot.manifests[number] for number in numbers):
+            if (delta_ids := self._pending_ids.get(manifest.receipt)) is None:
+                delta_ids = {entry.id for entry in (await self._replica.read_receipt(manifest)).entries}
+            pending_ids[manifest.receipt] = delta_ids
         self._pending_ids = pending_ids
         return {key for key in folded_ids if any(key in delta_ids for delta_ids in pending_ids.values())}
 
@@ -165,9 +163,9 @@ class BatchIntake:
         release, ledger = snapshot.state.release, snapshot.ledger
         for delta_id, holder_ids in zip(offer.delta_ids, offer.holder_ids, strict=False):
             if delta_id not in known_ids:
-                self._reports.add_offer(delta_id, holder_ids, release.head)
+                self.reports.add_offer(delta_id, holder_ids, release.head)
         for refusal in offer.refusals:
-            self._reports.add_refusal(refusal)
+            self.reports.add_refusal(refusal)
         pending_ids = await self.select_pending_deltas(snapshot, overlap.folded)
         folded_ids = [delta_id for delta_id in overlap.folded if delta_id not in pending_ids]
         queued_ids = overlap.queued + [delta_id for delta_id in overlap.folded if delta_id in pending_ids]
@@ -260,6 +258,6 @@ class BatchIntake:
                 self._open_rounds[batch.lineage] = round_
             for entry in batch.entries:
                 round_.entries[entry.id] = entry
-                self._reports.remove_entry(entry.id)
+                self.reports.remove_entry(entry.id)
             self._context.metrics["batches_total:accepted"] += 1
             return overlap

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Callable
 
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Signed
@@ -19,7 +20,8 @@ _STORED_SOCKETS_TIMEOUT_S = 2.0
 
 
 class Successor:
-    def __init__(self, towers: dict[str, Tower], launch: Launch) -> None:
+    def __init__(self, towers: dict[str, Tower], launch: Launch, on_commit: Callable[[], None]) -> None:
+        self._on_commit = on_commit
         self._towers = towers
         self._launch = launch
         self._log = towers[min(towers)].context.log
@@ -48,10 +50,10 @@ class Successor:
             await asyncio.to_thread(tower.open_directories)
 
     async def _complete_takeover(self, channel: Channel, commit: Commit) -> None:
+        self._on_commit()
         for tower_id, tower in self._towers.items():
             tower.link.set_budget_part(BudgetPart.RESTARTED)
             tower.take_over_decisions(commit.has_arrival_clock[tower_id])
-        self._launch.start_serving()
         self._log.emit_event("takeover_started", predecessor_pid=channel.peer_pid)
         # A predecessor that hangs would keep this process from following a rollback.
         timer = asyncio.get_running_loop().call_later(_PREDECESSOR_EXIT_TIMEOUT_S, channel.kill_peer)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from cellcascade.node.process import open_watermark_directory
+from cellcascade.node.directories import open_watermark_directory
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.storage.spare_file_disk import SPARE_DIRECTORY
 

@@ -34,7 +34,7 @@ class NodeDirectories:
 
     def open_for_reading(self, context: NodeContext) -> None:
         """For a successor, which must fail before its takeover if it cannot use the watermark directory."""
-        context.watermark = _open_watermark_directory(self._watermark, FileDisk)
+        context.watermark = open_watermark_directory(self._watermark, FileDisk)
 
     def open_for_writing(self, context: NodeContext, deployment_id: str) -> None:
         """Also exclude other users, because deltas hold clients' rows. This blocks."""
@@ -42,9 +42,9 @@ class NodeDirectories:
             raise InputError(f"another process is already running with the data directory {self.disk.root}")
         self.disk.root.chmod(0o700)
         self.disk.delete_temporary_files()
-        context.watermark = watermark = _open_watermark_directory(self._watermark, SpareFileDisk)
+        context.watermark = watermark = open_watermark_directory(self._watermark)
         if self._volatile:
-            context.volatile = _open_watermark_directory(self._volatile, SpareFileDisk)
+            context.volatile = open_watermark_directory(self._volatile)
         for directory in (self.disk, watermark):
             claim_directory(directory, deployment_id)
 
@@ -59,7 +59,7 @@ class NodeDirectories:
         return {}
 
 
-def _open_watermark_directory(directory: Path, disk_type: type[FileDisk]) -> FileDisk:
+def open_watermark_directory(directory: Path, disk_type: type[FileDisk] = SpareFileDisk) -> FileDisk:
     """Exclude the daemon's group, whose members are the clients. A file system without modes refuses the change."""
     try:
         directory.parent.mkdir(mode=0o755, parents=True, exist_ok=True)

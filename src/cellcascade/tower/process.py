@@ -50,7 +50,8 @@ async def _start_towers(towers: dict[str, Tower], launch: Launch, is_restart: bo
             await tower.preload_stored_generation()
         if tower.service.active is None:
             tower.context.log.emit_event("node_started")
-            tower.link.set_budget_part(BudgetPart.RESTARTED if is_restart else BudgetPart.WHOLE)
+            has_run = is_restart or tower.get_preloaded_generation()
+            tower.link.set_budget_part(BudgetPart.RESTARTED if has_run else BudgetPart.WHOLE)
         tower.may_use_link.set()
         tower.may_use_disk.set()
     if launch.stored_sockets:

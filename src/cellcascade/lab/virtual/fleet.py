@@ -157,6 +157,8 @@ class VirtualFleet:
                 case specs.Kill() | specs.Reboot() | specs.DiskLoss():
                     self._schedule_event(start_s, node.terminate if getattr(fault, "graceful", False) else node.kill)
                     self._schedule_event(end_s, node.restart)
+                case specs.Restart():
+                    raise InputError("virtual time has no restart fault, because it runs one process for each tower")
                 case specs.Pause():
                     for offset_s, duration_s in fault.list_stalls(
                         f"{self.scenario.seed}:{node.node_id}", end_s - start_s

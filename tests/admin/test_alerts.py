@@ -62,6 +62,10 @@ HEALTHY_SERIES = {
         ({"fleet_cost_regression": "0+0x60 1+0"}, "QualityDrop"),
         ({'fleet_condition_nodes{condition="model_failing"}': "1+0"}, "NodeCondition"),
         ({'condition{condition="disk_full"}': "1+0"}, "NodeCondition"),
+        (
+            {'fleet_drifted_towers{input="rsrp"}': "3+0", 'fleet_condition_nodes{condition="input_drift"}': "3+0"},
+            "InputDrift",
+        ),
         ({"store_has_quorum": "0+0"}, "CoreNodeDown"),
         ({"fleet_low_confidence_total": "0+40000", "fleet_escalated_total": "0+40000"}, "EscalationAvalanche"),
         ({"fleet_connected_machines": "2+0"}, "HubMachineDown"),

@@ -172,12 +172,20 @@ groups:
             {{ if $labels.decision_type }}{{ $labels.decision_type }} actions cost more{{ else }}log loss is higher{{ end }} than before.
 
       - alert: CellcascadeNodeCondition
-        expr: max by (hub, condition) (cellcascade_core_fleet_condition_nodes) or cellcascade_core_condition
+        expr: max by (hub, condition) (cellcascade_core_fleet_condition_nodes{condition!="input_drift"}) or cellcascade_core_condition
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.condition }} on {{ $value }} nodes of {{ $labels.hub }}{{ $labels.instance }}."
           description: "`cellcascade status {{ $labels.condition }}` prints each node's explanation."
+
+      - alert: CellcascadeInputDrift
+        expr: max by (input) (cellcascade_core_fleet_drifted_towers)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The input {{ $labels.input }} has drifted on {{ $value }} towers."
+          description: "`cellcascade status input_drift` lists the towers, with the actual and the expected values."
 
       - alert: CellcascadeLearningStalled
         expr: max(changes(cellcascade_core_head_generation[1h])) == 0 unless max(cellcascade_core_releases_paused) == 1

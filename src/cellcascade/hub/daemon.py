@@ -18,6 +18,7 @@ from cellcascade.settings.store import SettingsStore
 from cellcascade.settings.sync import SettingsSync
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.endpoints import HttpEndpoints
+from cellcascade.telemetry.peer_inputs import PeerInputService
 from cellcascade.telemetry.reporting import HubTelemetry
 
 
@@ -26,6 +27,7 @@ async def run_hub(
 ) -> None:
     router = Router()
     link = HubLink(context, credentials, router)
+    PeerInputService(context, router)
     workers = WorkerPool(context, link, data_directory, lambda: sync.get_released())
     async with HttpTransport(context, credentials) as transport:
         sync: HubGenerationSync = HubGenerationSync(

@@ -17,6 +17,7 @@ from cellcascade.model.format.rows_csv import RowsFile
 from cellcascade.model.format.schema_file import SchemaFile
 from cellcascade.model.format.tensors import attach_schema
 from cellcascade.model.framework_check import compare_with_framework
+from cellcascade.model.input_profile import add_calibration_profiles
 from cellcascade.model.onnx.adapter import fit_adapter_scaling
 from cellcascade.model.onnx.training import check_trainable_tensors
 from cellcascade.model.schema import Schema
@@ -166,6 +167,7 @@ def calibrate_pair(
     weighted = create_weighted_gates(ModelPair(tower, hub, pair.gates), rows)
     fitted = calibrate_gates(tower, hub, rows, settings.escalation_share, None, weighted, MIN_CALIBRATION_ROWS)
     fitted = attach_fallback_models(ModelPair(tower, hub, fitted), rows).gates
+    fitted = add_calibration_profiles(fitted, pair.schema, rows)
     gates = (old if old.decision_type in fixed_types else new for old, new in zip(pair.gates, fitted, strict=True))
     return ModelPair(tower, hub, tuple(gates))
 

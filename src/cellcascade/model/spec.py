@@ -137,6 +137,8 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
     """Whether the operator intends the tower model's class weights. A faulty bias shows the same weights."""
     fallback: bytes = b""
     """Empty, or the encoded FallbackHead that answers shed rows. Release 0.4 would leave it out of the content hash."""
+    input_profile: bytes = b""
+    """Empty, or quantiles of the import's calibration rows, with which towers detect drift. It affects no answer."""
 
     def get_class_weights(self, for_hub: bool) -> tuple[float, ...]:
         return self.hub_class_weights if for_hub else self.tower_class_weights
@@ -144,7 +146,13 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
     def summarize_for_log(self) -> "Gate":
         """Return the gate without the fields that grow with the feature count, which may not fit a log line."""
         return msgspec.structs.replace(
-            self, row_encoding=None, scorer=b"", tower_class_weights=(), hub_class_weights=(), fallback=b""
+            self,
+            row_encoding=None,
+            scorer=b"",
+            tower_class_weights=(),
+            hub_class_weights=(),
+            input_profile=b"",
+            fallback=b"",
         )
 
     def list_hashed_fields(self) -> list[Any]:

@@ -46,6 +46,8 @@ COUNTER_NAMES = (
 _COUNTER_INDICES = {name: index for index, name in enumerate(COUNTER_NAMES)}
 
 MAX_CONDITION_COUNT = 8
+MAX_DRIFTED_INPUT_COUNT = 3
+DRIFT_CONDITION = "input_drift"
 MAX_NAME_LENGTH = 48
 MAX_EXPLANATION_LENGTH = 300
 
@@ -111,6 +113,8 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Of `generation` with the replay's generation, on the same outcomes. None if the tower cannot compare them."""
     action_counts: Annotated[tuple[ClassCounts, ...], msgspec.Meta(max_length=len(DecisionType))] = ()
     """The final decisions since the boot, by decision type and action."""
+    drifted_inputs: Annotated[tuple[Name, ...], msgspec.Meta(max_length=MAX_DRIFTED_INPUT_COUNT)] = ()
+    """The values that the condition `input_drift` describes."""
 
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.operator_messages import CoreStatus
+from cellcascade.telemetry.messages import DRIFT_CONDITION
 from cellcascade.telemetry.summary import FleetSummary, HubSummary, NodeSummary, StandbyState, TowerGroup, TowerList
 
 MIN_ON_TIME_SHARE = 0.99
@@ -92,6 +93,9 @@ def list_problems(core: CoreStatus | None, fleet: FleetSummary) -> list[Problem]
         problems.append(Problem(problem.severity, text, problem.query or next(iter(texts))))
     for name, condition in fleet.conditions.items():
         text = f"{name} on {_join_examples(condition.node_ids, condition.node_count)}: {condition.explanation}"
+        if name == DRIFT_CONDITION and len(inputs := fleet.drifted_inputs) > 1:
+            groups = (f"{key} on {_join_examples(item.node_ids, item.node_count)}" for key, item in inputs.items())
+            text = f"{name} on {condition.node_count:,} of the towers, most often: {'; '.join(groups)}"
         problems.append(Problem("warning", text, name))
     return sorted(problems, key=lambda problem: problem.severity != "critical")
 

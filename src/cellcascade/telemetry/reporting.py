@@ -55,6 +55,7 @@ class TowerTelemetry:
         self.on_queries: Callable[[str, list[DecisionQuery]], None] = lambda machine_id, queries: None
         self._context = context
         self._transport = transport
+        self.get_drifted_inputs: Callable[[], tuple[str, ...]] = tuple
         self._get_scores = get_scores
         self._get_comparisons = get_comparisons
         self._account = account or EscalationAccount()
@@ -113,6 +114,7 @@ class TowerTelemetry:
             replayed_baseline=int(self._context.metrics.get("replayed_baseline", 0)),
             is_baseline_loading=bool(self._context.metrics.get("baseline_loading")),
             cost_comparisons=self._get_comparisons(),
+            drifted_inputs=self.get_drifted_inputs(),
             action_counts=read_action_counts(self._context.metrics),
             oldest_retained_base=int(self._context.metrics.get("oldest_retained_base", 0)),
             is_parent_standby=self._context.is_parent_standby,

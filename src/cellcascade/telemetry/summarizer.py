@@ -1,5 +1,6 @@
 """Computes the view of the fleet from the reports of the connected nodes. This module performs no I/O."""
 
+import heapq
 import itertools
 import math
 from collections import Counter, defaultdict
@@ -23,6 +24,7 @@ from cellcascade.telemetry.escalations import (
 )
 from cellcascade.telemetry.messages import (
     COUNTER_NAMES,
+    DRIFT_CONDITION,
     LINK_COUNTERS,
     REQUEST_COUNTERS,
     NodeReport,
@@ -30,6 +32,7 @@ from cellcascade.telemetry.messages import (
     decode_report,
 )
 from cellcascade.telemetry.summary import (
+    MAX_LISTED_INPUT_COUNT,
     MAX_MATCHED_TOWERS,
     VOLATILE_WATERMARK_QUERY,
     ConditionSummary,
@@ -93,8 +96,9 @@ class FleetSummarizer:
     """By tower ID. Empty on a site that has not folded a round."""
 
     _hub_results: list[tuple[HubSummary, _Totals]] = field(default_factory=list)
-    _condition_node_ids: set[str] = field(default_factory=set)
-    """The nodes of `_hub_results` that have a condition."""
+    _ids_by_condition: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
+    _ids_by_drifted_input: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
+    """Both hold the nodes of `_hub_results`."""
 
     def summarize_next_hub(self) -> bool:
         """Do one step of `summarize_fleet` in advance. Return False if no hub is left."""
@@ -113,13 +117,17 @@ class FleetSummarizer:
         hubs = [self._add_guests(summary, guest_rates_mbps[summary.id]) for summary, _ in self._hub_results]
         cores = [self._summarize_node(core.id) for core in self.fleet.cores]
         core_ids = [core.id for core in cores if core.id in self.states]
+        self._count_conditions(core_ids)
         conditions = {
-            name: ConditionSummary(len(ids), ids[:_EXAMPLE_NODE_COUNT], self.states[ids[0]].report.conditions[name])
-            for name, ids in self._group_by_condition([*self._condition_node_ids, *core_ids]).items()
+            name: self._summarize_condition(name, ids) for name, ids in sorted(self._ids_by_condition.items())
+        }
+        inputs = sorted(self._ids_by_drifted_input.items(), key=lambda item: (-len(item[1]), item[0]))
+        drifted = {
+            name: self._summarize_condition(DRIFT_CONDITION, ids) for name, ids in inputs[:MAX_LISTED_INPUT_COUNT]
         }
         has_outage = any(hub.is_unreachable and hub.towers.connected_count < hub.towers.tower_count for hub in hubs)
         node_counts = _add_node_counts([self._count_nodes(core_ids), *(hub.nodes for hub in hubs)])
-        return FleetSummary(self._summarize_group(totals), hubs, cores, node_counts, conditions, has_outage)
+        return FleetSummary(self._summarize_group(totals), hubs, cores, node_counts, conditions, has_outage, drifted)
 
     def _add_guests(self, hub: HubSummary, rates_mbps: list[float]) -> HubSummary:
         ratio = hub.access_budget_ratio + sum(rates_mbps) / self.fleet.get_access_budget_mbps(hub.id)
@@ -177,6 +185,8 @@ class FleetSummarizer:
             return not report.has_persistent_watermark
         if (state := self._get_standby_state(node_id, report)) and query == f"standby_{state}":
             return True
+        if query in (f"{DRIFT_CONDITION}:{name.lower()}" for name in report.drifted_inputs):
+            return True
         return query == report.software_version or any(query in name for name in report.conditions)
 
     def _count_nodes(self, connected_ids: Iterable[str]) -> NodeCounts:
@@ -187,13 +197,21 @@ class FleetSummarizer:
             sum([not report.has_persistent_watermark for report in reports]),
         )
 
-    def _group_by_condition(self, connected_ids: Iterable[str]) -> dict[str, list[str]]:
-        groups: dict[str, list[str]] = {}
-        for name, node_id in sorted(
-            (name, key) for key in connected_ids for name in self.states[key].report.conditions
-        ):
-            groups.setdefault(name, []).append(node_id)
-        return groups
+    def _count_conditions(self, connected_ids: Iterable[str]) -> dict[str, int]:
+        """Return the number of nodes with each condition, and add the nodes to the fleet's groups."""
+        counts: Counter[str] = Counter()
+        for node_id in connected_ids:
+            report = self.states[node_id].report
+            for name in report.conditions:
+                counts[name] += 1
+                self._ids_by_condition[name].add(node_id)
+            for name in report.drifted_inputs:
+                self._ids_by_drifted_input[name].add(node_id)
+        return dict(sorted(counts.items()))
+
+    def _summarize_condition(self, name: str, node_ids: set[str]) -> ConditionSummary:
+        first_ids = heapq.nsmallest(_EXAMPLE_NODE_COUNT, node_ids)
+        return ConditionSummary(len(node_ids), first_ids, self.states[first_ids[0]].report.conditions.get(name, ""))
 
     def _summarize_hub(self, hub: Hub) -> tuple[HubSummary, _Totals]:
         tower_ids = [tower.id for tower in self.fleet.towers_by_hub_id[hub.id]]
@@ -205,8 +223,6 @@ class FleetSummarizer:
         node_ids = [key for key in (*tower_ids, *(machine.id for machine in hub.machines)) if key in self.states]
         reports = (self.states[node_id].report for node_id in node_ids)
         expiry_times = filter(None, (report.certificate_expiry_timestamp_seconds for report in reports))
-        ids_by_condition = self._group_by_condition(node_ids)
-        self._condition_node_ids.update(*ids_by_condition.values())
         summary = HubSummary(
             id=hub.id,
             machines=machines,
@@ -219,7 +235,7 @@ class FleetSummarizer:
             standby_tower_indices=[index for index, key in enumerate(tower_ids) if key in failover_rates_mbps],
             is_unreachable=all(machine.generation is None for machine in machines),
             nodes=self._count_nodes(node_ids),
-            condition_counts={name: len(ids) for name, ids in ids_by_condition.items()},
+            condition_counts=self._count_conditions(node_ids),
             max_worker_utilization=max(
                 (ratio for node in machines for ratio in node.worker_utilizations if ratio is not None), default=None
             ),

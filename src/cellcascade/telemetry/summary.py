@@ -11,6 +11,7 @@ from cellcascade.model.training.scores import Quality
 from cellcascade.telemetry.escalations import StageTime
 
 MAX_MATCHED_TOWERS = 500
+MAX_LISTED_INPUT_COUNT = 8
 MAX_QUERY_LENGTH = 253
 VOLATILE_WATERMARK_QUERY = "volatile_watermark"
 
@@ -135,6 +136,8 @@ class FleetSummary(msgspec.Struct, frozen=True):
     conditions: dict[str, ConditionSummary]
     has_outage: bool
     """A hub and some of its towers are unreachable. They probably fall back, which the other figures do not show."""
+    drifted_inputs: dict[str, ConditionSummary] = {}
+    """By name, the MAX_LISTED_INPUT_COUNT input values that have drifted on the most towers."""
 
 
 class TowerQuery(msgspec.Struct, frozen=True):

@@ -102,6 +102,8 @@ async def site():
             towers["tower-7-3"] = msgspec.structs.replace(report, conditions={"disk_full": "<b>no space</b>"})
             towers["tower-7-4"] = msgspec.structs.replace(report, is_escalating_to_standby=True)
             towers["tower-7-5"] = msgspec.structs.replace(report, is_standby_usable=False, standby_round_trip_ms=71)
+            drift = {"conditions": {"input_drift": "<u>RSRP #1 is stuck"}, "drifted_inputs": ("<u>RSRP #1",)}
+            towers |= dict.fromkeys(("tower-7-6", "tower-7-7"), msgspec.structs.replace(report, **drift))
         for machine in hub.machines:
             transport = DirectTransport(Peer(machine.id, Role.HUB), {"core-a": router})
             await transport.call_method("core-a", REPORT_HUB, HubReport(report, towers))
@@ -178,6 +180,18 @@ async def test_dashboard_shows_and_follows_the_fleet(site):
         await site.stop_listener()
         await expect(page.locator("dialog .stale-warning")).to_contain_text(re.compile(r"not respond.* \d+ s old"))
     assert not errors and all(url.startswith(site.url) for url in urls)
+
+
+@requires_chromium
+async def test_dashboard_names_a_drifted_input_and_its_towers(site):
+    async with (
+        async_playwright() as playwright,
+        await playwright.chromium.launch(executable_path=shutil.which("chromium")) as browser,
+    ):
+        await (page := await browser.new_page()).goto(site.url)
+        await expect(page.locator("#problems")).to_contain_text("input_drift on tower-7-6, tower-7-7: <u>RSRP #1")
+        await page.locator("#drift").get_by_text("<u>RSRP #1").click()
+        await expect(page.locator("#conditions tbody tr")).to_contain_text(["tower-7-6", "tower-7-7"])
 
 
 @requires_chromium

@@ -74,6 +74,10 @@ class Dashboard:
         if core:
             samples += list_core_samples(core)
         released = core.release.released if core and core.release else 0
+        samples += (
+            Sample("fleet_drifted_towers", item.node_count, {"input": name})
+            for name, item in summary.drifted_inputs.items()
+        )
         for hub in summary.hubs:
             samples += list_hub_samples(hub, self._fleet_status.compute_hub_totals(hub.id), released)
             await asyncio.sleep(0)

@@ -8,6 +8,7 @@ import numpy as np
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import check_rows, select_rows
 from cellcascade.model.format.tensors import attach_schema, replace_spec
+from cellcascade.model.input_profile import add_calibration_profiles
 from cellcascade.model.onnx.example_row import draw_unit_rows, read_example_row
 from cellcascade.model.onnx.graph import parse_graph
 from cellcascade.model.schema import Schema
@@ -67,6 +68,7 @@ def train_model_pair(
     tower = train_model(tower_feature_count or hub_feature_count, tower_widths, for_hub=False)
     hub = train_model(hub_feature_count, hub_widths, for_hub=True)
     gates = calibrate_gates(tower, hub, select_rows(rows, order[:calibration_count]), escalation_share)
+    gates = add_calibration_profiles(gates, hub.resolve_schema(hub_feature_count), rows)
     return ModelPair(tower, hub, gates)
 
 

@@ -1,6 +1,8 @@
 """The last rows that the active generation has answered. This module performs no I/O."""
 
+import itertools
 from collections import deque
+from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +24,7 @@ class RecentRows:
     def __init__(self) -> None:
         self._batches: deque[tuple[bytes, bytes, bytes]] = deque()
         self._row_count = 0
+        self._last_read_batch: object = None
 
     def add_batch(self, decision_types: bytes, features: bytes, low_confidence_flags: bytes) -> None:
         self._batches.append((decision_types, features, low_confidence_flags))
@@ -31,9 +34,13 @@ class RecentRows:
 
     def list_features(self) -> dict[int, Floats]:
         """Return a copy of the rows, by decision type."""
-        types = np.frombuffer(b"".join(batch[0] for batch in self._batches), np.uint8)
-        values = np.frombuffer(b"".join(batch[1] for batch in self._batches), np.float32)
-        return {key: values.reshape(len(types), -1)[types == key] for key in set(types.tolist())}
+        return _group_features(self._batches)
+
+    def read_new_features(self) -> dict[int, Floats]:
+        """Like `list_features`, for the rows that the previous call did not return."""
+        batches = list(itertools.takewhile(lambda batch: batch is not self._last_read_batch, reversed(self._batches)))
+        self._last_read_batch = batches[0] if batches else self._last_read_batch
+        return _group_features(batches[::-1])
 
     def take_rows(self) -> list[AnsweredRow]:
         rows = []
@@ -45,3 +52,9 @@ class RecentRows:
                 rows.append(AnsweredRow(decision_type, features[start : start + size_bytes], bool(flags[index])))
         self._row_count = 0
         return rows[-_MAX_ROW_COUNT:]
+
+
+def _group_features(batches: Collection[tuple[bytes, bytes, bytes]]) -> dict[int, Floats]:
+    types = np.frombuffer(b"".join(batch[0] for batch in batches), np.uint8)
+    values = np.frombuffer(b"".join(batch[1] for batch in batches), np.float32)
+    return {key: values.reshape(len(types), -1)[types == key] for key in set(types.tolist())}

@@ -79,6 +79,12 @@ function renderStandbys({ standby_counts: counts, tower_count: towerCount }) {
   renderBars("standbys", rows, rows.length > 0);
 }
 
+function renderDrift({ drifted_inputs: inputs, towers }) {
+  const rows = Object.entries(inputs).map(([name, { node_count: count }]) => [createLink(`input_drift:${name}`, name), count / towers.tower_count, "degraded", formatCount(count)]);
+  renderBars("drift", rows);
+  getElement("drift").parentElement.hidden = !rows.length;
+}
+
 function renderRates(id, ratesByName, isKnown) {
   const rates = Object.entries(ratesByName).sort((first, second) => second[1] - first[1]);
   renderBars(id, rates.map(([name, rate]) => [name, rate / rates[0][1], "accent", `${formatCount(rate)}/s`]), isKnown);
@@ -193,6 +199,7 @@ function renderStatus() {
   renderTiles(status);
   renderGenerations(fleet.towers);
   renderStandbys(fleet.towers);
+  renderDrift(fleet);
   renderTraffic(fleet);
   renderVersions(fleet.nodes);
   renderReleases(core);

@@ -5,7 +5,7 @@ import contextlib
 import math
 from collections.abc import Callable, Collection, Iterable
 
-from cellcascade.generation.chain import list_release_generations
+from cellcascade.generation.chain import list_generations_in_force, list_release_generations
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.model_fetch import ModelFetcher
@@ -24,8 +24,6 @@ READ_ERROR_TIMEOUT_S = 6 * 3600
 """A generation that stays unreadable for this long counts as lost."""
 PEER_READ_ERROR_TIMEOUT_S = 600
 """How long a peer's empty or unreadable disk keeps this machine's inventory incomplete, and so can hold deltas."""
-RECENT_LINEAGE_COUNT = 4
-"""A machine keeps the base of this many lineages if they have no fold, and so no branch tip."""
 
 
 class GenerationRetention:
@@ -45,6 +43,7 @@ class GenerationRetention:
         state: HubGenerationState,
     ) -> None:
         self.list_pending_lineages: Callable[[], set[int] | None] = set
+        self.lineage_heads: dict[int, int] = {}
         self.collection_lock = asyncio.Lock()
         """No generation is verified while garbage collection holds this."""
         self.update_requested = context.create_fleet_event()
@@ -182,7 +181,8 @@ class GenerationRetention:
         older_releases = map(decode_release, self._state.list_registered_releases()[1:])
         unmerged = [key for older in older_releases for key in list_release_generations(older)]
         awaited = [number for number in (*unread, *unmerged) if number in self._state.stored]  # The core reads them.
-        return list_release_generations(release) + release.list_required_generations() + in_trial + awaited
+        used = list_release_generations(release) + release.list_required_generations()
+        return used + list_generations_in_force(release) + in_trial + awaited
 
     def _list_redundant(self, lineages: dict[int, int]) -> set[int]:
         """Return the generations in `lineages` that are needed neither for their deltas nor as the base of a fold."""
@@ -190,11 +190,11 @@ class GenerationRetention:
         bases, pending = {lineages[number]: number for number in ranked}, self.list_pending_lineages()
         needed = {number for lineage, number in bases.items() if pending is None or lineage in pending}
         # Towers offer the deltas of a destroyed hub again. If the core is lost too, only other hubs have their base.
-        manifests = self._store.manifests
-        recent = {number for _, number in sorted(bases.items())[-RECENT_LINEAGE_COUNT:]} - self._state.unloadable
+        manifests, release = self._store.manifests, self._state.release
+        recent = {number for lineage, number in bases.items() if release and lineage in release.stored_lineages}
         needed.update(number for number in recent & manifests.keys() if manifests[number].kind != "learned")
         # An import adds no deltas, so it is offered only if the core may have lost it.
-        first = self._state.release.min_generation if self._state.release else math.inf
+        first = release.min_generation if release else math.inf
         imports = {number for number in manifests if number >= first and manifests[number].kind == "import"}
         imports.difference_update(self._list_release_generations())
         return lineages.keys() & (self._superseded | self._known | imports) - needed
@@ -205,11 +205,11 @@ class GenerationRetention:
         served = [number for number in state.loaded if state.release and number <= state.release.released]
         if manifest := self._store.manifests.get(max(served, default=0)):  # Releases may outpace the uplink.
             copies[manifest.number] = manifest.lineage
-        # A resubmitted delta may belong to a lineage without a fold, whose only generation has the lineage's number.
-        absent_lineages = (self.list_pending_lineages() or set()) - {*copies.values(), *state.stored.values()}
+        # A resubmitted delta may belong to a lineage that has no branch tip.
+        lineages = {*copies.values(), *state.stored.values()}
         numbers = [
             *self._list_release_generations(),
-            *sorted(absent_lineages),
+            *(number for lineage, number in self.lineage_heads.items() if lineage not in lineages),
             *sorted(copies.keys() - self._list_redundant(copies | state.stored)),
         ]
         return [number for number in dict.fromkeys(numbers) if number not in state.stored]

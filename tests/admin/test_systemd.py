@@ -43,3 +43,10 @@ def test_hub_unit_creates_the_gpu_device_files_as_root_only_where_the_driver_is_
         (tmp_path / name).write_text(f'#!/bin/sh\necho {name} "$@"')
         (tmp_path / name).chmod(0o755)
     assert run_command().stdout.splitlines()[1:] == ["nvidia-modprobe -u -c 0", "nvidia-smi -L"]
+
+
+def test_tower_unit_reloads_with_the_command_that_starts_it():
+    unit = render_units(build_fleet())["cellcascade-tower@.service"].replace("\\\n", "")
+    settings = dict(line.split("=", 1) for line in unit.splitlines() if "=" in line and not line.startswith("#"))
+    assert settings["ExecReload"].split() == [*settings["ExecStart"].split(), "--detach"]
+    assert [settings[name] for name in ("NotifyAccess", "FileDescriptorStoreMax", "RestartSec")] == ["all", "1", "10ms"]

@@ -9,7 +9,6 @@ import math
 import os
 import select
 import signal
-import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -124,5 +123,10 @@ def move_to_cpu_of(pid: int) -> None:
     """Two processes on one CPU cannot exhaust a quota of one core, and their priorities decide which one waits."""
     with contextlib.suppress(OSError):
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-        for thread in threading.enumerate():
-            os.sched_setaffinity(thread.native_id or 0, [int(fields[_STAT_PROCESSOR_INDEX])])
+        for thread_id in list_thread_ids():
+            os.sched_setaffinity(thread_id, [int(fields[_STAT_PROCESSOR_INDEX])])
+
+
+def list_thread_ids() -> list[int]:
+    """After a fork, `threading` still has the parent's ID for the main thread."""
+    return list(map(int, os.listdir("/proc/self/task")))

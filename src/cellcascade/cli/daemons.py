@@ -24,7 +24,6 @@ from cellcascade.link.identity.keyring import get_deployment_id
 from cellcascade.link.sockets import is_closed_tls_error
 from cellcascade.node.context import NodeContext
 from cellcascade.node.directories import NodeDirectories
-from cellcascade.node.limits import count_cores
 from cellcascade.node.log import EventLog
 from cellcascade.node.process import FleetFile, disable_huge_pages, limit_collection_pauses
 from cellcascade.node.takeover import Launch
@@ -49,7 +48,7 @@ def run_daemon(role_name: str, options: argparse.Namespace, launch: Launch) -> N
     if role != Role.CORE:
         disable_huge_pages()
     if role == Role.TOWER:  # The fork precedes all threads, keys and locks on data directories.
-        BackgroundProcess(min(count_cores(), len(options.id)), can_fork=True)
+        BackgroundProcess(options.core_count, can_fork=True)
     nodes = [_create_node(role, node_id, fleet_file, options, launch.predecessor is not None) for node_id in options.id]
     # Once threads exist, each growth of the descriptor table blocks the process for an RCU grace period.
     os.close(fcntl.fcntl(2, fcntl.F_DUPFD, min(descriptor_limit, 4096) - 1))

@@ -7,10 +7,9 @@ import functools
 import gc
 import os
 import signal
-import threading
 from pathlib import Path
 
-from cellcascade.background.pacing import SameCpuPacer
+from cellcascade.background.pacing import SameCpuPacer, list_thread_ids
 from cellcascade.node.limits import count_cores
 from cellcascade.node.service_manager import take_stored_socket
 from cellcascade.node.takeover import (
@@ -40,6 +39,7 @@ def prepare_daemon(role_name: str, description: str, arguments: list[str]) -> tu
 def _prepare_tower(options: argparse.Namespace) -> Launch:
     # aiohttp's import would spend 0.1 s on loading the public certificate authorities, which a tower never trusts.
     os.environ["SSL_CERT_FILE"] = os.devnull
+    options.core_count, cpus = min(count_cores(), len(options.id)), os.sched_getaffinity(0)
     if not (options.take_over or options.detach):
         return Launch(stored_sockets=take_stored_socket())
     report_success = detach_process() if options.detach else None
@@ -52,8 +52,9 @@ def _prepare_tower(options: argparse.Namespace) -> Launch:
         memory_limit.callback(_OOM_SCORE_PATH.write_text, _OOM_SCORE_PATH.read_text())
         _OOM_SCORE_PATH.write_text("1000")
     if pid := get_peer_credentials(predecessor)[0]:
-        cpu_limit.callback(_restore_policy, os.sched_getscheduler(0), os.sched_getparam(0), os.sched_getaffinity(0))
-        pacer = SameCpuPacer(min(count_cores(), len(options.id)), pid, on_process_exit=cpu_limit.close)
+        cpu_limit.callback(_restore_policy, os.sched_getscheduler(0), os.sched_getparam(0), cpus)
+        os.register_at_fork(after_in_child=lambda: os.sched_setaffinity(0, cpus))  # The background process.
+        pacer = SameCpuPacer(options.core_count, pid, on_process_exit=cpu_limit.close)
         cpu_limit.enter_context(pacer.limit_cpu())
         atexit.register(cpu_limit.close)
 
@@ -66,10 +67,10 @@ def _prepare_tower(options: argparse.Namespace) -> Launch:
 
 
 def _restore_policy(policy: int, parameters: os.sched_param, cpus: set[int]) -> None:
-    for thread in threading.enumerate():
+    for thread_id in list_thread_ids():
         with contextlib.suppress(OSError):
-            os.sched_setaffinity(thread.native_id or 0, cpus)
-            os.sched_setscheduler(thread.native_id or 0, policy, parameters)
+            os.sched_setaffinity(thread_id, cpus)
+            os.sched_setscheduler(thread_id, policy, parameters)
 
 
 def _create_parser(role_name: str, description: str) -> argparse.ArgumentParser:

@@ -23,7 +23,9 @@ def take_stored_socket() -> socket.socket | None:
         return None
     _send_notification(f"FDSTOREREMOVE=1\nFDNAME={_STORE_NAME}")
     os.set_inheritable(_FIRST_PASSED_DESCRIPTOR, False)
-    return socket.socket(fileno=_FIRST_PASSED_DESCRIPTOR)
+    stored = socket.socket(fileno=_FIRST_PASSED_DESCRIPTOR)
+    os.register_at_fork(after_in_child=stored.close)
+    return stored
 
 
 def _send_notification(text: str, *descriptors: int) -> bool:

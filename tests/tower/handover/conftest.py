@@ -6,7 +6,6 @@ import os
 import signal
 import socket
 import subprocess
-import sys
 import tempfile
 from pathlib import Path
 
@@ -23,23 +22,8 @@ from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 from tests.cascade import create_manifest, create_pair, draw_features
 from tests.local_fleet import format_host
+from tests.tower.handover.support import build_command
 from tests.waiting import block_until
-
-PRELUDE = """
-import os, signal
-from pkgutil import resolve_name
-
-def signal_before(path, name, signal_number):
-    owner = resolve_name(f"cellcascade.{path}")
-    function = getattr(owner, name)
-
-    def call_after_signal(*arguments):
-        setattr(owner, name, function)
-        os.kill(os.getpid(), signal_number)
-        return function(*arguments)
-
-    setattr(owner, name, call_after_signal)
-"""
 
 
 class TowerProcesses(contextlib.ExitStack):
@@ -66,9 +50,7 @@ class TowerProcesses(contextlib.ExitStack):
         FileDisk(self.directory / "run/tower").write_file("activation", msgspec.msgpack.encode(signed))
 
     def start_process(self, *options, patch="", **popen_arguments):
-        """`patch` is code that runs first."""
-        code = f"{PRELUDE}\n{patch}\nfrom cellcascade.cli.main import main\nmain()"
-        command = [sys.executable, "-c", code, "tower", "--id=tower", "--fleet=etc/fleet.toml", "--data=data"]
+        command = [*build_command(patch), "tower", "--id=tower", "--fleet=etc/fleet.toml", "--data=data"]
         command += ["--credentials=etc/credentials", "--run-directory=run", *options]
         with (self.directory / "log").open("a") as log:
             process = subprocess.Popen(command, cwd=self.directory, stderr=log, process_group=0, **popen_arguments)

@@ -3,6 +3,7 @@
 import os
 import signal
 
+import psutil
 import pytest
 
 from tests.cascade import create_pair, draw_features
@@ -16,8 +17,10 @@ STEPS = {
 FEATURES = draw_features(1)[0]
 
 
-def start_stopped_successor(tower, step, option="--take-over"):
-    tower.wait_until_stopped(process := tower.start_process(option, patch=f"signal_before({STEPS[step]}, 19)"))
+def start_stopped_successor(tower, step):
+    tower.wait_until_stopped(
+        process := tower.start_process("--take-over", patch=f"signal_before({STEPS[step]}, {signal.SIGSTOP})")
+    )
     return process
 
 
@@ -25,7 +28,7 @@ def test_successors_that_die_leave_the_tower_serving_and_replaceable(tower):
     predecessor = tower.start_serving()
     with tower.connect_client() as client:
         for count, target in enumerate(STEPS.values(), start=1):
-            assert tower.start_process("--detach", patch=f"signal_before({target}, 9)").wait(60) == 1
+            assert tower.start_process("--detach", patch=f"signal_before({target}, {signal.SIGKILL})").wait(60) == 1
             block_until(lambda count=count: len(tower.read_events("handover_failed")) == count)
             assert client.request_decision(0, FEATURES).generation == 1 and predecessor.poll() is None
         assert tower.start_process("--detach").wait(60) == 0 and predecessor.wait(60) == 0
@@ -47,7 +50,7 @@ signal.signal(signal.SIGUSR1, lambda *_: timeouts[timeout_s].reschedule(0))
     assert tower.request_generation() == 1
     predecessor.send_signal(signal.SIGUSR1)  # The timeout expires now.
     assert successor.wait(60) == -signal.SIGKILL
-    assert "was not ready within 80 s" in tower.read_log() and tower.request_generation() == 1
+    assert tower.read_events("handover_failed") and tower.request_generation() == 1
 
 
 def test_second_successor_and_a_start_without_the_option_are_refused(tower):
@@ -106,14 +109,18 @@ def test_without_a_running_process_only_the_foreground_option_starts(tower):
     tower.start_serving("--take-over")
 
 
-def test_successor_restores_its_scheduling_and_memory_priorities(tower):
+def test_detached_successor_yields_only_until_its_takeover(tower):
     def read_priorities(pid):
+        process = psutil.Process(pid)
         with open(f"/proc/{pid}/oom_score_adj") as file:
-            return os.sched_getscheduler(pid), os.sched_getaffinity(pid), os.getpriority(0, pid), file.read()
+            cpus = [item.cpu_affinity() for item in (process, *process.children())]
+            return os.sched_getscheduler(pid), file.read(), process.nice(), cpus
 
     expected = read_priorities(tower.start_serving().pid)
-    successor = start_stopped_successor(tower, "model")
-    assert read_priorities(successor.pid)[::3] in [(os.SCHED_IDLE, "1000\n"), (os.SCHED_BATCH, "1000\n")]
-    successor.send_signal(signal.SIGCONT)
-    block_until(lambda: len(tower.read_events("generation_activated")) == 2)
-    assert read_priorities(successor.pid) == expected
+    command = tower.start_process("--detach", patch=f"signal_before({STEPS['model']}, {signal.SIGSTOP})")
+    pid = block_until(lambda: tower.read_events("handover_started"))[0]["successor_pid"]
+    block_until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED)
+    policy, oom_score, _, cpus = read_priorities(pid)
+    assert policy in (os.SCHED_IDLE, os.SCHED_BATCH) and (oom_score, len(cpus[0])) == ("1000\n", 1)
+    os.kill(pid, signal.SIGCONT)
+    assert command.wait(60) == 0 and read_priorities(pid) == expected

@@ -29,6 +29,8 @@ PREPARATION_TIMEOUT_S = 80.0
 """From the successor's start until its takeover. It is below the 90 s that systemd allows a reload."""
 SESSION_TIMEOUT_S = 10.0
 """After this long, a successor need not reach all the workers that the serving process reaches, but only one."""
+LENDING_TIMEOUT_S = 30.0
+"""The serving process transfers nothing while it lends, so a rollback that needs a download waits."""
 DRAIN_TIMEOUT_S = 5.0
 """A connection whose HTTP request is still incomplete this long after the takeover is closed."""
 EXIT_TIMEOUT_S = 1.0
@@ -89,14 +91,15 @@ class Predecessor:
         try:
             if channel.peer_user_id != os.geteuid():
                 raise InputError(f"the successor runs as user {channel.peer_user_id}; expected {os.geteuid()}")
-            async with asyncio.timeout(PREPARATION_TIMEOUT_S):
+            async with asyncio.timeout(PREPARATION_TIMEOUT_S) as timeout:
                 while self._successor is None:
                     status, _ = await channel.receive_message()
                     if not isinstance(status, Status) or status.generations.keys() != self._towers.keys():
                         raise InputError(f"the successor must run the towers {', '.join(self._towers)}")
                     await self._answer_status(channel, status)
+                    timeout.reschedule(min(timeout.when() or math.inf, self._lent_s + LENDING_TIMEOUT_S))
         except (EOFError, InputError, OSError) as error:
-            reason = str(error) or f"the successor was not ready within {PREPARATION_TIMEOUT_S:g} s"
+            reason = str(error) or self._describe_timeout()
             self._log.emit_event("handover_failed", "error", reason=reason)
             await _end_successor(channel, reason)
             if self._lent_s < math.inf:
@@ -123,6 +126,11 @@ class Predecessor:
             self._commit_handover(channel)
             return
         channel.send_message(Grant({key: tower.link.list_estimates() for key, tower in towers.items()}))
+
+    def _describe_timeout(self) -> str:
+        if self._lent_s < math.inf:
+            return f"the successor reached no hub worker within {LENDING_TIMEOUT_S:g} s"
+        return f"the successor did not load its code and its model within {PREPARATION_TIMEOUT_S:g} s"
 
     def _check_memory(self) -> None:
         """Above `memory.high` the kernel would stall this process too, instead of killing the successor."""

@@ -4,6 +4,7 @@ import csv
 import dataclasses
 import io
 import subprocess
+import time
 from datetime import UTC, datetime, timedelta, timezone
 
 import numpy as np
@@ -76,9 +77,14 @@ def test_operator_finds_replays_and_labels_a_decision_and_trains_on_the_samples(
         arguments = "--rows", exported["rows"], "--schema", exported["schema"], "--steps=50", "--hub-widths=32"
         assert (fleet.directory / fleet.run_command("train", *arguments, "--output=retrained")["tower"]).exists()
 
-        fleet.stop_nodes("tower")
-        fleet.start_node("tower")
-        newest = fleet.request_decisions("tower", 0, [features])[0].generation
+        predecessor, start, request_ids = fleet.processes["tower"], datetime.now(UTC), []
+        fleet.start_node("tower", "--take-over")
+        while predecessor.poll() is None:
+            request_ids.append(client.request_decision(0, features).request_id)
+            time.sleep(0.01)
+        records = fleet.run_command("decisions", "tower", "--since", start.isoformat(), "--limit=20000")
+        assert sorted(item["request_id"] for item in records) == request_ids
+        newest = records[-1]["generation"]
         for machine_id in ("home-a", "home-b", "home-c"):
             fleet.processes[machine_id].kill()
         block_until(lambda: fleet.run_command("status", "tower")["towers"][0]["standby_state"] == "active")

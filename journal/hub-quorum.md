@@ -69,6 +69,7 @@ values. Unlike the clock, it does not order them; the commands of the running co
 **An exclusion is not stored.** The file that kept it across restarts needed 98 lines to tell which recovery it belonged to. The operator now repeats the command.
 
 **`publish` is confirmed by its release, not its weights.** Only the hub machines of its first stage download an import before its verdict, and the operator still has the files.
+That lost confirmed imports, and was [reversed](lost-imports-and-deltas.md).
 
 ## What failed
 

@@ -45,6 +45,7 @@ def test_empty_core_of_a_used_fleet_skips_the_numbers_that_absent_towers_have(co
         await core.client.skip_lost_numbers()
         lost_number = await core.client.publish_models(build_pair(1), True, True)
         assert lost_number == BLOCK_SIZE + 2  # The hub has returned a generation, so nothing is skipped.
+        await asyncio.sleep(5)  # A write in flight would reach the empty machines.
 
         destroy_machines(core, MACHINE_IDS)
         destroy_machines(core, stopped_ids, is_replaced=False)

@@ -350,6 +350,48 @@ async def test_delta_of_a_lineage_that_only_other_hubs_keep_is_folded(core, is_c
     assert count_folds(core, delta_id) == 1
 
 
+@pytest.mark.parametrize("has_archive", [False, True])
+@run_on_core(run_simulated_hub, retained_branches=1, retained_generations=2)
+async def test_delta_of_an_expired_lineage_is_folded_from_the_archive_or_stays_on_its_tower(core, has_archive):
+    delta_id = await seal_delta(core, "t0")
+    core.nodes["t0"].power_off()
+    destroy_hub(core)
+    rebuild_hub(core)
+    for seed in range(1, 6):
+        await core.client.publish_models(build_pair(seed), skip_validation=True, skip_canary=True)
+    assert 1 not in core.get_snapshot().find_lineage_heads()
+    destroy_hub(core)  # Its workers still had generation 1.
+    rebuild_hub(core)
+    for core_id in () if has_archive else CORE_IDS:
+        core.nodes[core_id].archive.restore_files({})
+
+    core.nodes["t0"].restart()
+
+    if has_archive:
+        await wait_for_release(core)
+        assert count_folds(core, delta_id) == 1
+    else:
+        await asyncio.sleep(5 * PERIOD_S)
+        assert core.nodes["t0"].disk.list_files("outbox") == [str(delta_id)]
+        assert "a generation of lineage 1" in core.list_events("delta_upload_failed")[-1]["error"]
+
+
+@run_on_two_hubs
+async def test_delta_counts_as_acknowledged_once_the_tower_has_stored_the_acknowledgement(core):
+    await core.client.set_paused(True)
+    tower = core.network.add_node("t0", run_tower)
+    await asyncio.sleep(3)
+    await tower.sender.seal_delta(build_delta(0).content)
+    tower.disk.is_full = True
+    await asyncio.sleep(PERIOD_S)
+    assert core.list_events("delta_saved") and not core.list_events("delta_acknowledged")
+
+    tower.disk.is_full = False
+
+    await asyncio.sleep(PERIOD_S)
+    assert len(core.list_events("delta_acknowledged")) == len(tower.disk.list_files("acknowledgements")) == 1
+
+
 @run_on_core(run_simulated_hub, retained_branches=1, retained_generations=2)
 async def test_restored_tower_stops_offering_a_folded_delta_of_an_archived_lineage_to_a_rebuilt_hub(core):
     await seal_delta(core, "t0")

@@ -4,17 +4,21 @@ import asyncio
 import dataclasses
 from collections.abc import Collection, Iterable
 
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.recovery.merge import RETURNED_CAUSE
+from cellcascade.core.release.rollback import load_archived_generation
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
+from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import Manifest
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.node.context import NodeContext
 
 
@@ -38,6 +42,13 @@ async def adopt_generations(context: NodeContext, replica: Replica, base: Snapsh
         ledger = await replica.load_ledger(ref, number) if ref else Ledger()
         base = await asyncio.to_thread(_retain_generations, context, base, [number], ledger)
     return base
+
+
+async def adopt_archived_generation(context: NodeContext, replica: Replica, keyring: Keyring, number: int) -> None:
+    base = await replica.read_snapshot()
+    _, pair, ledger, signed = await load_archived_generation(context, keyring, base, number)
+    base = await asyncio.to_thread(_retain_generations, context, base.add_manifests([signed]), [number], ledger)
+    await replica.commit_snapshot(base, [encode(ledger), encode(Receipt())], (pair.tower, pair.hub))
 
 
 async def adopt_state(

@@ -9,7 +9,7 @@ from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.policy.branches import add_branch_tip
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.polling import repeat_step
-from cellcascade.core.recovery.adoption import adopt_generations
+from cellcascade.core.recovery.adoption import adopt_archived_generation, adopt_generations
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
@@ -59,8 +59,8 @@ class InventoryService:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(repeat_step(self._context, self._adopt_newest_offer, "generation_adoption_failed"))
-            tasks.create_task(repeat_step(self._context, self._update_unread_hubs, "generation_adoption_failed"))
+            for step in (self._adopt_newest_offer, self._adopt_archived_base, self._update_unread_hubs):
+                tasks.create_task(repeat_step(self._context, step, "generation_adoption_failed"))
 
     def _follow_recovery(self) -> None:
         if (min_generation := self._replica.snapshot.state.min_generation) != self._min_generation:
@@ -138,7 +138,7 @@ class InventoryService:
         self._follow_recovery()
         heads, read_back = snapshot.find_lineage_heads(), state.get_read_back()
         missing_lineages = self._missing_lineages[peer.node_id] = set(inventory.lineages) - heads.keys()
-        awaited = set[int]().union(*self._missing_lineages.values()) - heads.keys()
+        awaited = self._list_awaited_lineages()
         needed = [key for key, lineage in offers.items() if self._is_needed(snapshot, key, lineage in awaited)]
         known = [key for key in offers if self._is_known(snapshot, key) or not (read_back or key in needed)]
         for number in needed:
@@ -159,6 +159,18 @@ class InventoryService:
             {lineage: heads[lineage] for lineage in inventory.lineages if lineage in heads},
             self._intake.reports.list_retaining_towers(hub_id, inventory.first_head) if inventory.first_head else [],
         )
+
+    def _list_awaited_lineages(self) -> set[int]:
+        return set[int]().union(*self._missing_lineages.values()) - self._replica.snapshot.find_lineage_heads().keys()
+
+    async def _adopt_archived_base(self) -> None:
+        """The generation that began a lineage has the lineage's number. Hubs keep only the recent ones."""
+        is_idle = self._leadership.can_commit() and not (
+            self._holder_ids or self._replica.snapshot.state.get_read_back()
+        )
+        if is_idle and self._context.archive and (lineages := sorted(self._list_awaited_lineages())):
+            number = self._context.random.choice(lineages)  # One that the archive lacks must not block the others.
+            await adopt_archived_generation(self._context, self._replica, self._keyring, number)
 
     async def _adopt_newest_offer(self) -> None:
         self._context.set_condition(CONDITION_NAME, None)

@@ -12,7 +12,7 @@ from cellcascade.core.store.replica import Replica, Successor
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.core.validation.recent_rows import roll_back_samples
 from cellcascade.errors import InputError
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import Manifest, Signed
 from cellcascade.generation.model_store import load_model
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.model.spec import ModelPair
@@ -27,6 +27,7 @@ class StoredGeneration(NamedTuple):
     manifest: Manifest
     pair: ModelPair
     ledger: Ledger
+    signed_manifest: Signed
 
 
 def select_rollback_target(base: Snapshot, to: int | None) -> int:
@@ -54,7 +55,9 @@ async def commit_rollback(
     if isinstance(target, int):
         manifest = base.manifests[target]
         pair = await replica.blobs.load_pair(manifest)
-        target = StoredGeneration(manifest, pair, await replica.read_ledger(base, manifest))
+        target = StoredGeneration(
+            manifest, pair, await replica.read_ledger(base, manifest), base.signed_manifests[target]
+        )
     restores = target.manifest.number
     lineage, lineage_head = target.manifest.lineage, _find_withheld_head(base, target.manifest)
     if request_id is not None:
@@ -116,10 +119,11 @@ async def load_archived_generation(
         raise InputError(f"{problem}, and {context.node_id} runs without --archive; {retained}")
 
     def read_generation() -> StoredGeneration:
-        manifest, blobs = read_archived_manifest(archive, keyring, base, number), BlobStore(archive, is_archive=True)
+        manifest, signed = read_archived_manifest(archive, keyring, base, number)
+        blobs = BlobStore(archive, is_archive=True)
         tower, hub = load_model(blobs, manifest.tower.spec), load_model(blobs, manifest.hub.spec)
         ledger = decode_ledger(blobs.read_blob(manifest.exact_ledger), number) if manifest.exact_ledger else base.ledger
-        return StoredGeneration(manifest, ModelPair(tower, hub, manifest.gates), ledger)
+        return StoredGeneration(manifest, ModelPair(tower, hub, manifest.gates), ledger, signed)
 
     try:
         return await asyncio.to_thread(read_generation)

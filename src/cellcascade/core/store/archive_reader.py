@@ -5,7 +5,7 @@ import asyncio
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.errors import InputError
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import Manifest, Signed
 from cellcascade.generation.messages import BlobChunk, BlobPart, BlobRequest
 from cellcascade.generation.operator_messages import READ_ARCHIVED_BLOB, READ_ARCHIVED_MANIFEST
 from cellcascade.generation.signing import compute_manifest_hash, decode_signed, verify_record
@@ -15,7 +15,7 @@ from cellcascade.node.context import NodeContext
 from cellcascade.storage.disk import Disk
 
 
-def read_archived_manifest(archive: Disk, keyring: Keyring, snapshot: Snapshot, number: int) -> Manifest:
+def read_archived_manifest(archive: Disk, keyring: Keyring, snapshot: Snapshot, number: int) -> tuple[Manifest, Signed]:
     """Return the manifest of generation `number`, verified by its signature; raise InputError or OSError."""
     known = snapshot.signed_manifests.get(number)
     prefix = f"{number}.{compute_manifest_hash(known) if known else ''}"
@@ -28,7 +28,7 @@ def read_archived_manifest(archive: Disk, keyring: Keyring, snapshot: Snapshot, 
     manifest = verify_record(known or signed, Manifest, keyring)
     if manifest.number != number:
         raise InputError(f"manifests/{names[0]} describes generation {manifest.number}")
-    return manifest
+    return manifest, known or signed
 
 
 def add_archive_handlers(context: NodeContext, router: Router, replica: Replica, keyring: Keyring) -> None:
@@ -41,7 +41,7 @@ def add_archive_handlers(context: NodeContext, router: Router, replica: Replica,
 
     async def read_manifest(peer: Peer, number: int) -> Manifest:
         archive, snapshot = get_archive(), await replica.read_snapshot()
-        return await asyncio.to_thread(read_archived_manifest, archive, keyring, snapshot, number)
+        return (await asyncio.to_thread(read_archived_manifest, archive, keyring, snapshot, number))[0]
 
     async def read_chunk(peer: Peer, request: BlobRequest) -> BlobChunk:
         if request.part is not BlobPart.DATA:

@@ -215,9 +215,11 @@ class Replica:
         self._log_release(manifest, state.release)
         return manifest
 
-    async def commit_snapshot(self, base: Snapshot) -> None:
-        """Commit the changed state, manifests and ledger of `base`. Its generations must be replicated already."""
-        await self.commit_state(base, await self._replicate_blobs(base))
+    async def commit_snapshot(
+        self, base: Snapshot, contents: Sequence[bytes] = (), models: Sequence[Model] = ()
+    ) -> None:
+        """Commit the state, manifests and ledger of `base`. Its blobs must be replicated already, or be arguments."""
+        await self.commit_state(base, await self._replicate_blobs(base, contents, models))
 
     async def commit_release(self, base: Snapshot, state: CoreState) -> None:
         """Like `commit_state`, for a state that may move the head to its next stage."""

@@ -41,6 +41,8 @@ class OutboxEntry:
     is_at_hub: bool = False
     """Whether the hub stored this acknowledged delta when the tower last asked."""
     is_acknowledgement_saved: bool = True
+    is_acknowledged: bool = False
+    """Whether an acknowledgement is durable. A restart loses any other, like a response that never arrived."""
 
 
 class Outbox:
@@ -72,12 +74,9 @@ class Outbox:
 
     async def acknowledge_entry(self, entry: OutboxEntry, acknowledgement: Acknowledgement) -> None:
         """Keep `entry` outside the capacity from now on. The hub's `max_unfolded_per_tower` bounds such entries."""
-        is_first = entry.header.acknowledgement is None
         entry.header = msgspec.structs.replace(entry.header, acknowledgement=acknowledgement)
         entry.is_at_hub, entry.is_acknowledgement_saved = True, False
         await self.save_acknowledgements()
-        if is_first:
-            self._record_outcome(entry, "acknowledged")
 
     async def save_acknowledgements(self) -> None:
         """An acknowledgement that the disk refuses stays in memory, and the next call retries it."""
@@ -86,6 +85,9 @@ class Outbox:
             with contextlib.suppress(OSError):
                 await asyncio.to_thread(write_record, self._context.disk, name, entry.header.acknowledgement)
                 entry.is_acknowledgement_saved = True
+                if not entry.is_acknowledged:
+                    entry.is_acknowledged = True
+                    self._record_outcome(entry, "acknowledged")
 
     async def retry_unreadable_files(self) -> None:
         for name in list(self.read_errors):
@@ -184,7 +186,9 @@ class Outbox:
         else:
             self._clear_read_error(name)
             header = msgspec.structs.replace(record.header, acknowledgement=acknowledgement)
-            await self._add_entry(OutboxEntry(header, record.hub_id, (), is_acknowledgement_saved=is_saved))
+            entry = OutboxEntry(header, record.hub_id, (), is_acknowledgement_saved=is_saved)
+            entry.is_acknowledged = acknowledgement is not None
+            await self._add_entry(entry)
 
     async def _record_read_error(self, name: str, error: Exception) -> None:
         if name not in self.read_errors:

@@ -148,7 +148,7 @@ class HttpEndpoints:
         """Stop accepting, and pass on each connection as soon as it is between two requests."""
         self._close_servers()
         while self._last_active_s:
-            for connection in list(self._last_active_s):
+            for connection in sorted(self._last_active_s, key=self._last_active_s.__getitem__, reverse=True):
                 if (transport := connection.transport) and isinstance(reader := transport.get_protocol(), SlicedReader):
                     reader.is_suspended = True
                     if state := reader.export_state():

@@ -279,7 +279,7 @@ class ClientListener:
             send_state(LateFrames(connection_id, frame), None)
 
         while self._connections:
-            for connection in self._connections.copy():
+            for connection in sorted(self._connections, key=attrgetter("last_active_ns"), reverse=True):
                 connection.is_suspended = True
                 if connection.is_readable and connection.is_writable and not connection.backlog and is_ready():
                     connection_id = next(connection_ids)

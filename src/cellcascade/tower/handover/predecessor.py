@@ -113,9 +113,9 @@ class Predecessor:
         generations = {
             key: item.service.active.generation if item.service.active else 0 for key, item in towers.items()
         }
-        if status.generations != generations:
+        if outdated_ids := [key for key in towers if status.generations[key] != generations[key]]:
             self._check_memory()
-            manifests = {key: towers[key].sync.get_signed_manifest(number) for key, number in generations.items()}
+            manifests = {key: towers[key].sync.get_signed_manifest(generations[key]) for key in outdated_ids}
             channel.send_message(Offer({key: signed for key, signed in manifests.items() if signed}))
             return
         if self._lent_s == math.inf:

@@ -11,7 +11,7 @@ from cellcascade.link.budget.tower_budget import BudgetPart
 from cellcascade.node.takeover import Launch
 from cellcascade.tower.daemon import Tower
 from cellcascade.tower.handover.channel import Channel, Commit, DataLock, Grant, Offer, Refusal, Status, Transfer
-from cellcascade.tower.handover.predecessor import DRAIN_TIMEOUT_S, EXIT_TIMEOUT_S, PREPARATION_TIMEOUT_S
+from cellcascade.tower.handover.predecessor import DRAIN_TIMEOUT_S, PREPARATION_TIMEOUT_S
 
 _STATUS_INTERVAL_S = 0.05
 _PREDECESSOR_EXIT_TIMEOUT_S = 3 * DRAIN_TIMEOUT_S
@@ -43,7 +43,7 @@ class Successor:
             self._launch.stop_yielding()
         else:
             await self._complete_takeover(channel, commit)
-        lock_end_s = time.monotonic() + EXIT_TIMEOUT_S
+        lock_end_s = time.monotonic() + DRAIN_TIMEOUT_S
         for tower in self._towers.values():
             while not tower.directories.try_lock() and time.monotonic() < lock_end_s:
                 await asyncio.sleep(_STATUS_INTERVAL_S)

@@ -198,7 +198,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--tower-python", default=sys.executable, help="the interpreter of the tower's installation")
     parser.add_argument("--tower-cpus", help="as CPUAffinity of the unit")
-    parser.add_argument("--restart-delay-s", type=float, default=0.01, help="as RestartSec of the unit")
+    parser.add_argument("--restart-delay-s", type=float, default=0, help="as RestartSec of the unit")
     options = parser.parse_args()
     os.environ.pop("PYTHONDONTWRITEBYTECODE", None)  # An installation has compiled modules.
     with tempfile.TemporaryDirectory() as directory, LocalFleet(Path(directory, "fleet")) as fleet:

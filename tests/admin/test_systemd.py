@@ -49,4 +49,4 @@ def test_tower_unit_reloads_with_the_command_that_starts_it():
     unit = render_units(build_fleet())["cellcascade-tower@.service"].replace("\\\n", "")
     settings = dict(line.split("=", 1) for line in unit.splitlines() if "=" in line and not line.startswith("#"))
     assert settings["ExecReload"].split() == [*settings["ExecStart"].split(), "--detach"]
-    assert [settings[name] for name in ("NotifyAccess", "FileDescriptorStoreMax", "RestartSec")] == ["all", "1", "10ms"]
+    assert [settings[name] for name in ("NotifyAccess", "FileDescriptorStoreMax", "RestartSec")] == ["all", "1", "0"]

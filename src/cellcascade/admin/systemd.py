@@ -20,7 +20,7 @@ StartLimitIntervalSec=0
 User=cellcascade
 ExecStart={command}{archive_option}
 Restart=always
-RestartSec={restart_delay}
+RestartSec={restart_delay_s}
 # Only the main process receives SIGTERM. It drains, and then stops its children.
 KillMode=mixed
 # The daemon replaces a child process that the kernel kills for lack of memory.
@@ -93,7 +93,7 @@ def render_units(fleet: Fleet) -> dict[str, str]:
         f"cellcascade-{role}@.service": UNIT_TEMPLATE.format(
             role=role,
             command=COMMAND.format(role=role),
-            restart_delay="10ms" if role is Role.TOWER else "1",
+            restart_delay_s=0 if role is Role.TOWER else 1,  # systemd extends any other delay by up to 0.25 s.
             cpu_percent=100 * cpu_count,
             archive_option=" $ARCHIVE_OPTION" if role is Role.CORE else "",
             role_settings={Role.CORE: ARCHIVE_SETTINGS, Role.HUB: GPU_SETTINGS, Role.TOWER: TOWER_SETTINGS}[role],

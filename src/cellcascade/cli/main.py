@@ -6,12 +6,14 @@ import os
 import select
 import signal
 import sys
+import time
 
 DAEMON_HELP = {
     "tower": "Run one or more towers: answer decisions, escalate, train and follow generations.",
     "hub": "Run a hub machine: answer escalations, save and merge deltas, and relay generations.",
     "core": "Run a core site or the witness: fold deltas, and sign and release generations.",
 }
+_INVALID_START_DELAY_S = 1.0
 
 
 def _pause_periodically(*_: object) -> None:
@@ -53,4 +55,6 @@ def main() -> None:
             app(prog_name="cellcascade")
     except (InputError, CallError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
+        if sys.argv[1:2] == ["tower"] and "NOTIFY_SOCKET" in os.environ:  # Its unit restarts it without a delay.
+            time.sleep(_INVALID_START_DELAY_S)
         sys.exit(2)

@@ -57,8 +57,9 @@ def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocatio
     escalation_rates = np.clip(peak * ESCALATION_HEADROOM / ESCALATION_SHARE, guaranteed, limits)
     entitled_rates = np.array([plan.entitlements.get(tower_id, Entitlement()).rate for tower_id in demands])
     shifted_rates = np.maximum(peak / ESCALATION_SHARE, escalation_rates - _SHIFTED_SHARE * entitled_rates)
-    rates = raise_rates(guaranteed, np.clip(shifted_rates, guaranteed, escalation_rates), 0.0, 0.0)
-    rates = raise_rates(rates, escalation_rates, 0.0, 0.0)
+    rates = guaranteed  # No guest gets headroom while the peak of a busier one is not covered.
+    for upper in (np.where(is_guest, peak / ESCALATION_SHARE, shifted_rates), shifted_rates, escalation_rates):
+        rates = raise_rates(rates, np.clip(upper, guaranteed, escalation_rates), 0.0, 0.0)
     escalation_credit = zip(demands, (rates - guaranteed).tolist(), strict=True)
     guest_rate = (rates - guaranteed)[is_guest].sum()
     sync_rates = np.where(is_syncing, limits, rates)

@@ -21,8 +21,8 @@ ESCALATION_HEADROOM = 2.0
 """A tower reports the escalations that it sent, so one that is limited by its credit doubles it with each report."""
 SYNC_RESERVE_SHARE = 0.1
 """The part of `AccessPlan.guest_pool_rate` that even transfers leave unleased."""
-_SHIFTED_SHARE = 0.085
-"""Of its entitlement, a home tower takes this much headroom from its own transfers, which leaves it to guests."""
+_SUFFICIENT_SHARE = 0.89
+"""With this share of its entitlement, a home tower escalates at the full rate, because its transfers give way."""
 ALLOCATION_INTERVAL_S = 0.25
 MAX_LEASES_PER_TOWER = 32
 
@@ -33,6 +33,8 @@ class Allocation(NamedTuple):
     total_rates: dict[str, float]
     escalation_rates: dict[str, float]
     """The part of `total_rates` that escalations need, for the towers whose guaranteed rate does not cover them."""
+    lasting_guest_rate: float = 0.0
+    """How much of its credit each guest may hold as long as a home tower."""
 
 
 def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocation:
@@ -44,6 +46,7 @@ def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocatio
     limits = np.array([plan.link_rates[tower_id] for tower_id in demands])
     is_guest = np.array(list(map(plan.is_guest, demands)))
     mean, peak, is_syncing = np.array(list(demands.values()), dtype=np.float64).T
+    peak = peak + np.where(is_guest & (peak > 0), GUEST_RATE_BYTES_PER_S, 0)  # Its own rate carries control traffic.
     total = guaranteed.sum() + plan.pool_rate
 
     def raise_rates(lower: Rates, upper: Rates, offsets: Rates | float, reserved_rate: float) -> Rates:
@@ -56,7 +59,7 @@ def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocatio
 
     escalation_rates = np.clip(peak * ESCALATION_HEADROOM / ESCALATION_SHARE, guaranteed, limits)
     entitled_rates = np.array([plan.entitlements.get(tower_id, Entitlement()).rate for tower_id in demands])
-    shifted_rates = np.maximum(peak / ESCALATION_SHARE, escalation_rates - _SHIFTED_SHARE * entitled_rates)
+    shifted_rates = np.maximum(peak / ESCALATION_SHARE, escalation_rates - (1 - _SUFFICIENT_SHARE) * entitled_rates)
     rates = guaranteed  # No guest gets headroom while the peak of a busier one is not covered.
     for upper in (np.where(is_guest, peak / ESCALATION_SHARE, shifted_rates), shifted_rates, escalation_rates):
         rates = raise_rates(rates, np.clip(upper, guaranteed, escalation_rates), 0.0, 0.0)
@@ -70,7 +73,10 @@ def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocatio
     is_idle_guest = is_guest & (peak == 0)
     rates = raise_rates(rates, np.where(is_idle_guest, rates, limits), escalation_rates - limits.max(), reserved_rate)
     total_rates = dict(zip(demands, (rates - guaranteed).tolist(), strict=True))
-    return Allocation(total_rates, {tower_id: rate for tower_id, rate in escalation_credit if rate})
+    entitled_rate = sum(entitlement.rate for entitlement in plan.entitlements.values())
+    free_rate = sum(plan.guaranteed_rates.values()) + plan.pool_rate - _SUFFICIENT_SHARE * entitled_rate
+    lasting_rate = max(free_rate, 0.0) / max(np.count_nonzero(is_guest & (rates > guaranteed)), 1)
+    return Allocation(total_rates, {tower_id: rate for tower_id, rate in escalation_credit if rate}, lasting_rate)
 
 
 def _equalize_rates(lower: Rates, upper: Rates, offsets: Rates | float, total: float) -> Rates:
@@ -98,14 +104,20 @@ class CreditAllocator:
         self._allocation = Allocation({}, {})
         self._allocated_s = -math.inf
 
-    def grant_guest_credit(self, tower_id: str, demand: Demand, now_s: float) -> tuple[int, float]:
-        """Return the credit and its duration for a tower whose standby this hub is, according to the tower.
+    def grant_guest_credit(self, tower_id: str, demand: Demand, now_s: float) -> tuple[int, int]:
+        """Return the credit for GUEST_LEASE_S, and the part of it for CREDIT_LEASE_S, of a self-declared guest.
 
-        If the hub has learned of the tower's move first, the credit includes the guaranteed rate of a home tower.
+        That part comes from the home towers' transfers, so they need not get it back quickly. If the hub has learned of
+        the tower's move first, both include the guaranteed rate of a home tower.
         """
-        lease_s = GUEST_LEASE_S if self.plan.pool_rate else CREDIT_LEASE_S
-        unused_rate = self.plan.guaranteed_rates.get(tower_id, GUEST_RATE_BYTES_PER_S) - GUEST_RATE_BYTES_PER_S
-        return self.grant_credit(tower_id, demand, now_s, lease_s) + int(unused_rate / self._machine_count), lease_s
+        is_known = not self._is_failing_over(tower_id, demand)
+        plan, rate = self.plan, self.grant_credit(tower_id, demand, now_s, GUEST_LEASE_S)
+        lasting_rate = rate
+        if rate and plan.pool_rate:
+            lasting_rate = min(rate, int(self._allocation.lasting_guest_rate / self._machine_count)) if is_known else 0
+            self._leases[tower_id].append((now_s + CREDIT_LEASE_S, lasting_rate))
+        unused_rate = plan.guaranteed_rates.get(tower_id, GUEST_RATE_BYTES_PER_S) - GUEST_RATE_BYTES_PER_S
+        return rate + (share := int(unused_rate / self._machine_count)), lasting_rate + share
 
     def grant_credit(self, tower_id: str, demand: Demand, now_s: float, lease_s: float = CREDIT_LEASE_S) -> int:
         """Return the bytes per second that `tower_id` may add to its guaranteed rate for `lease_s`."""
@@ -113,9 +125,7 @@ class CreditAllocator:
             return 0
         if not self.plan.pool_rate:
             return int(self.plan.link_rates[tower_id])
-        _, previous = self._demands.get(tower_id, (0.0, Demand(0, 0, False)))
-        has_jumped = demand.peak_escalation_bytes_per_s > 4 * previous.peak_escalation_bytes_per_s
-        if is_failing_over := has_jumped and self.plan.is_guest(tower_id):
+        if is_failing_over := self._is_failing_over(tower_id, demand):
             self._allocated_s = -math.inf  # A guest that fails over cannot wait for its next report.
         self._demands[tower_id] = (now_s + CREDIT_LEASE_S, demand)
         if now_s < self._first_grant_s:
@@ -141,6 +151,11 @@ class CreditAllocator:
         leases.append((now_s + lease_s, rate))
         self._committed_rates[tower_id] = max(committed_rate, rate)
         return rate
+
+    def _is_failing_over(self, tower_id: str, demand: Demand) -> bool:
+        _, previous = self._demands.get(tower_id, (0.0, Demand(0, 0, False)))
+        has_jumped = demand.peak_escalation_bytes_per_s > 4 * previous.peak_escalation_bytes_per_s
+        return has_jumped and self.plan.is_guest(tower_id)
 
     def _compute_escalation_deficit(self, excluded_id: str, includes_guests: bool = True) -> float:
         """Return the rate that towers other than `excluded_id` need for escalations and do not hold yet."""

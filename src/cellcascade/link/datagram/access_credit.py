@@ -8,6 +8,7 @@ from cellcascade.link.budget.credit import ESCALATION_HEADROOM
 from cellcascade.link.budget.tower_budget import (
     CREDIT_LEASE_S,
     ESCALATION_SHARE,
+    GUEST_LEASE_S,
     AccessPlan,
     Entitlement,
     compute_class_limits,
@@ -23,10 +24,11 @@ _DEMAND_JUMP_FACTOR = 1.5
 
 
 class Lease(NamedTuple):
-    rate: int
     start_s: float
     """When the heartbeat was sent. The hub counts from a later instant."""
-    duration_s: float
+    rate: int
+    lasting_rate: int
+    """The part of `rate` that is valid for CREDIT_LEASE_S. A guest has the remainder for GUEST_LEASE_S."""
 
 
 class AccessCredit:
@@ -93,10 +95,10 @@ class AccessCredit:
         """
         scheduler, rate, needs_renewal = self._scheduler, self._guaranteed_rate, False
         for lease in filter(None, map(self.leases.get, scheduler.machines)):
-            is_short = lease.duration_s < CREDIT_LEASE_S
-            if lease.start_s + lease.duration_s > now_s + (RENEWAL_INTERVAL_S if is_short else HEARTBEAT_INTERVAL_S):
-                rate += lease.rate
-            needs_renewal |= is_short and (rate > self._guaranteed_rate or scheduler.is_active(now_s))
+            if lease.rate > lease.lasting_rate and lease.start_s + GUEST_LEASE_S > now_s + RENEWAL_INTERVAL_S:
+                rate, needs_renewal = rate + lease.rate, True
+            elif lease.start_s + CREDIT_LEASE_S > now_s + HEARTBEAT_INTERVAL_S:
+                rate += lease.lasting_rate
         self._access_rate = rate
         if self._standby and self._standby._scheduler.machines and not scheduler.is_hub_reachable(now_s):
             rate = max(rate, self._standby._access_rate)

@@ -27,8 +27,8 @@ HEARTBEAT_REQUEST = struct.Struct("!BII?")
 """Kind and a Demand."""
 HEARTBEAT_RESPONSE = struct.Struct("!II")
 """The session's age in milliseconds, and credit in bytes per second."""
-GUEST_HEARTBEAT_RESPONSE = struct.Struct("!IIH")
-"""The same, and the duration of the lease in milliseconds."""
+GUEST_HEARTBEAT_RESPONSE = struct.Struct("!III")
+"""The same, and the part of the credit that outlasts the short lease of a guest."""
 
 
 class RequestKind(IntEnum):

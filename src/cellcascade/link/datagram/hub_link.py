@@ -203,8 +203,7 @@ class HubLink:
         age_ms = int((now_s + measure_raw_offset_s() - update.created_s) * 1000)
         if frame[0] == RequestKind.HEARTBEAT:
             return HEARTBEAT_RESPONSE.pack(age_ms, self._credit.grant_credit(update.tower_id, demand, now_s))
-        credit, lease_s = self._credit.grant_guest_credit(update.tower_id, demand, now_s)
-        return GUEST_HEARTBEAT_RESPONSE.pack(age_ms, credit, int(lease_s * 1000))
+        return GUEST_HEARTBEAT_RESPONSE.pack(age_ms, *self._credit.grant_guest_credit(update.tower_id, demand, now_s))
 
     def _reset_unknown_session(self, datagram: bytes, address: Any) -> None:
         """Echo the exchange ID, which tells a tower that this machine restarted and that it needs a new key."""

@@ -10,7 +10,6 @@ from cellcascade.config.fleet import Fleet
 from cellcascade.link.budget.buckets import LinkBudget, TrafficClass
 from cellcascade.link.budget.tower_budget import (
     CONTROL_SHARE,
-    CREDIT_LEASE_S,
     compute_handshake_bytes,
     plan_access_link,
 )
@@ -133,7 +132,8 @@ class SessionManager:
         self._update_rate(now_s)
         if self._credit.sample_urgency(now_s) and now_s > self._scheduler.control_blocked_s + RENEWAL_INTERVAL_S:
             for machine in self._scheduler.machines.values():
-                if machine.is_responsive(now_s) and machine.missed_heartbeat_count < REKEY_MISSED_HEARTBEATS:
+                is_due = now_s > machine.heartbeat_sent_s + RENEWAL_INTERVAL_S / 2
+                if is_due and machine.is_responsive(now_s) and machine.missed_heartbeat_count < REKEY_MISSED_HEARTBEATS:
                     self._send_heartbeat(machine, now_s)
 
     def _apply_fleet(self) -> None:
@@ -229,10 +229,9 @@ class SessionManager:
     ) -> None:
         if len(frame) != self._heartbeat_response.size:
             return
-        hub_elapsed_ms, rate, *lease_ms = self._heartbeat_response.unpack(frame)
+        hub_elapsed_ms, *rates = self._heartbeat_response.unpack(frame)
         machine.heartbeat_round_trip_s = max(exchange.get_round_trip_s(), 0.0)
-        lease_s = lease_ms[0] / 1000 if lease_ms else CREDIT_LEASE_S
-        self._credit.leases[machine.machine_id] = Lease(rate, exchange.sent_s, lease_s)
+        self._credit.leases[machine.machine_id] = Lease(exchange.sent_s, rates[0], rates[-1])
         session.synchronize_clock(hub_elapsed_ms / 1000, exchange.sent_s, now_s)
         self._update_rate(now_s)
 

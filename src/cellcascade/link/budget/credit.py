@@ -19,6 +19,9 @@ from cellcascade.link.datagram.frames import Demand
 
 ESCALATION_HEADROOM = 2.0
 """A tower reports the escalations that it sent, so one that is limited by its credit doubles it with each report."""
+_GUEST_HEADROOMS = 1.0, 1.3, 1.6, ESCALATION_HEADROOM
+_MAX_GUEST_SHARE = 0.95
+"""Of the credit that home towers do not hold. The remainder is for a guest whose first rows come later."""
 SYNC_RESERVE_SHARE = 0.1
 """The part of `AccessPlan.guest_pool_rate` that even transfers leave unleased."""
 _SUFFICIENT_SHARE = 0.89
@@ -33,8 +36,6 @@ class Allocation(NamedTuple):
     total_rates: dict[str, float]
     escalation_rates: dict[str, float]
     """The part of `total_rates` that escalations need, for the towers whose guaranteed rate does not cover them."""
-    lasting_guest_rate: float = 0.0
-    """How much of its credit each guest may hold as long as a home tower."""
 
 
 def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocation:
@@ -60,9 +61,11 @@ def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocatio
     escalation_rates = np.clip(peak * ESCALATION_HEADROOM / ESCALATION_SHARE, guaranteed, limits)
     entitled_rates = np.array([plan.entitlements.get(tower_id, Entitlement()).rate for tower_id in demands])
     shifted_rates = np.maximum(peak / ESCALATION_SHARE, escalation_rates - (1 - _SUFFICIENT_SHARE) * entitled_rates)
-    rates = guaranteed  # No guest gets headroom while the peak of a busier one is not covered.
-    for upper in (np.where(is_guest, peak / ESCALATION_SHARE, shifted_rates), shifted_rates, escalation_rates):
+    rates = guaranteed  # Guests get their headroom in steps, so that a busy one has about as much as a quiet one.
+    for headroom in _GUEST_HEADROOMS:
+        upper = np.where(is_guest, headroom * peak / ESCALATION_SHARE, shifted_rates)
         rates = raise_rates(rates, np.clip(upper, guaranteed, escalation_rates), 0.0, 0.0)
+    rates = raise_rates(rates, escalation_rates, 0.0, 0.0)
     escalation_credit = zip(demands, (rates - guaranteed).tolist(), strict=True)
     guest_rate = (rates - guaranteed)[is_guest].sum()
     sync_rates = np.where(is_syncing, limits, rates)
@@ -73,10 +76,13 @@ def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocatio
     is_idle_guest = is_guest & (peak == 0)
     rates = raise_rates(rates, np.where(is_idle_guest, rates, limits), escalation_rates - limits.max(), reserved_rate)
     total_rates = dict(zip(demands, (rates - guaranteed).tolist(), strict=True))
+    return Allocation(total_rates, {tower_id: rate for tower_id, rate in escalation_credit if rate})
+
+
+def _compute_spare_rate(plan: AccessPlan) -> float:
+    """Return the rate that the escalations of home towers never need."""
     entitled_rate = sum(entitlement.rate for entitlement in plan.entitlements.values())
-    free_rate = sum(plan.guaranteed_rates.values()) + plan.pool_rate - _SUFFICIENT_SHARE * entitled_rate
-    lasting_rate = max(free_rate, 0.0) / max(np.count_nonzero(is_guest & (rates > guaranteed)), 1)
-    return Allocation(total_rates, {tower_id: rate for tower_id, rate in escalation_credit if rate}, lasting_rate)
+    return max(sum(plan.guaranteed_rates.values()) + plan.pool_rate - _SUFFICIENT_SHARE * entitled_rate, 0.0)
 
 
 def _equalize_rates(lower: Rates, upper: Rates, offsets: Rates | float, total: float) -> Rates:
@@ -102,6 +108,8 @@ class CreditAllocator:
         self._leases: dict[str, list[tuple[float, int]]] = {}
         self._committed_rates: dict[str, int] = {}
         self._allocation = Allocation({}, {})
+        self._guest_scale = 1.0
+        """The share of their allocation that guests can hold beside the unexpired leases of home towers."""
         self._allocated_s = -math.inf
 
     def grant_guest_credit(self, tower_id: str, demand: Demand, now_s: float) -> tuple[int, int]:
@@ -110,11 +118,12 @@ class CreditAllocator:
         That part comes from the home towers' transfers, so they need not get it back quickly. If the hub has learned of
         the tower's move first, both include the guaranteed rate of a home tower.
         """
-        is_known = not self._is_failing_over(tower_id, demand)
-        plan, rate = self.plan, self.grant_credit(tower_id, demand, now_s, GUEST_LEASE_S)
-        lasting_rate = rate
+        plan, is_failing_over = self.plan, self._is_failing_over(tower_id, demand)
+        rate = lasting_rate = self.grant_credit(tower_id, demand, now_s, GUEST_LEASE_S)
         if rate and plan.pool_rate:
-            lasting_rate = min(rate, int(self._allocation.lasting_guest_rate / self._machine_count)) if is_known else 0
+            guest_ids = plan.link_rates if is_failing_over else self._allocation.escalation_rates.keys() | {tower_id}
+            guest_count = max(sum(map(plan.is_guest, guest_ids)), 1)
+            lasting_rate = min(rate, int(_compute_spare_rate(plan) / guest_count / self._machine_count))
             self._leases[tower_id].append((now_s + CREDIT_LEASE_S, lasting_rate))
         unused_rate = plan.guaranteed_rates.get(tower_id, GUEST_RATE_BYTES_PER_S) - GUEST_RATE_BYTES_PER_S
         return rate + (share := int(unused_rate / self._machine_count)), lasting_rate + share
@@ -136,14 +145,16 @@ class CreditAllocator:
         free_rate = self.plan.pool_rate / self._machine_count - sum(self._committed_rates.values())
         target_rate = self._allocation.total_rates.get(tower_id, 0.0) / self._machine_count
         escalation_rate = self._allocation.escalation_rates.get(tower_id, 0.0) / self._machine_count
+        if self.plan.is_guest(tower_id):
+            target_rate *= self._guest_scale
         if is_failing_over:  # The other towers of its hub are about to ask too.
             guest_rates = [self._committed_rates.get(key, 0) for key in self.plan.link_rates if self.plan.is_guest(key)]
             free_rate = min(free_rate, (free_rate + sum(guest_rates)) / len(guest_rates))
         available_rate = committed_rate + free_rate
         # Without this limit, towers that sync once per lease would renew the whole pool and starve escalations.
         priority_limit = max(escalation_rate, available_rate - self._compute_escalation_deficit(tower_id))
-        if self.plan.is_guest(tower_id):
-            available_rate -= self._compute_escalation_deficit(tower_id, includes_guests=False)
+        if self.plan.is_guest(tower_id):  # Its target already leaves room for home towers, so it may always renew that.
+            available_rate -= min(self._compute_escalation_deficit(tower_id, includes_guests=False), max(free_rate, 0))
         rate = max(0, int(min(target_rate, available_rate, priority_limit)))
         leases = self._leases.setdefault(tower_id, [])
         if len(leases) >= MAX_LEASES_PER_TOWER:
@@ -176,4 +187,7 @@ class CreditAllocator:
             if expiry_s > now_s and tower_id in self.plan.link_rates
         }
         self._allocation = allocate_rates(self.plan, {tower_id: entry[1] for tower_id, entry in self._demands.items()})
-        self._allocated_s = now_s
+        self._allocated_s, is_guest = now_s, self.plan.is_guest
+        home_rate = self._machine_count * sum(rate for key, rate in self._committed_rates.items() if not is_guest(key))
+        guest_rate = sum(rate for key, rate in self._allocation.total_rates.items() if is_guest(key))
+        self._guest_scale = min(_MAX_GUEST_SHARE * (self.plan.pool_rate - home_rate) / max(guest_rate, 1), 1)

@@ -100,11 +100,14 @@ class AccessCredit:
             elif lease.start_s + CREDIT_LEASE_S > now_s + HEARTBEAT_INTERVAL_S:
                 rate += lease.lasting_rate
         self._access_rate = rate
+        needs_renewal |= bool(self._home) and ESCALATION_SHARE * min(rate, self.link_rate) < self._peak_demand
         if self._standby and self._standby._scheduler.machines and not scheduler.is_hub_reachable(now_s):
             rate = max(rate, self._standby._access_rate)
         rate, entitlement = min(self.link_rate, rate), self._entitlement
+        if self._home and not scheduler.sync_call_count:  # A guest's escalations may use the idle share of transfers.
+            entitlement = Entitlement(self.link_rate)
         limits, nominal_rate = compute_class_limits(scheduler.settings, rate, entitlement)
-        is_lending = round(nominal_rate) < round(entitlement.rate)
+        is_lending = round(nominal_rate) < round(self._entitlement.rate)
         # A window may have begun with the burst, so the tower pays for it until a full bucket has given it back.
         self._has_burst = is_lending or (
             self._has_burst and not scheduler.budget.is_full(TrafficClass.ESCALATION, now_s)

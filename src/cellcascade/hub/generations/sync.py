@@ -54,7 +54,7 @@ class HubGenerationSync:
         )
         self._register = ActivationRegister(context, transport, router, state)
         self._quorum_register = HubRegister(context, transport, router, self._tracker.get_holdings)
-        state.list_unmerged_releases = self._quorum_register.list_unmerged_releases
+        state.list_registered_releases = lambda: self._quorum_register.records.releases
         add_manifest_handler(router, store.signed_manifests.get)
         router.add_handler(POLL_HUB, self._handle_tower_poll)
 
@@ -78,6 +78,10 @@ class HubGenerationSync:
 
     def get_released(self) -> int:
         return self._state.release.released if self._state.release else 0
+
+    def is_lineage_stored(self, lineage: int) -> bool:
+        release = self._state.release
+        return release is not None and (lineage in release.stored_lineages or not release.hub_sets)
 
     def get_jumps(self) -> Jumps:
         return self._state.release.jumps if self._state.release else ()
@@ -106,6 +110,7 @@ class HubGenerationSync:
         loop, state = asyncio.get_running_loop(), self._state
         end_time, record, core_bound = loop.time() + poll.hold_ms / 1000, None, None
         activation = Activation(poll.active, poll.rehome_count, poll.standby_id)
+        needs_manifest = self._tracker.witness.handle_poll(state.release, poll)
         if poll.active:
             self._register.update_record(peer.node_id, activation, is_from_tower=True)
         elif is_guest:
@@ -133,6 +138,7 @@ class HubGenerationSync:
             activation=record,
             core_bound=core_bound,
             settings_version=self._context.offered_settings_version,
+            needs_manifest=needs_manifest,
         )
 
     def _handle_release(self) -> None:

@@ -10,7 +10,6 @@ from cellcascade.admin.core_client import DEFAULT_TIMEOUT_S, CoreClient
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import LIST_GENERATIONS, GenerationQuery
-from cellcascade.generation.quorum import has_write_quorum
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation import command_checker as subjects
 from cellcascade.lab.simulation.command_checker import Command, CommandChecker, Observation
@@ -55,9 +54,15 @@ class SimulatedOperator:
     async def can_push(self) -> bool:
         return await self.read_release() is not None
 
+    async def can_remove_hub(self, hub_id: str) -> bool:
+        with contextlib.suppress(CallError):
+            await self._client.confirm_removal([hub_id])
+            return True
+        return False
+
     async def run_random_command(self) -> None:
-        commands = (self._roll_back, self._publish_models, self._toggle_pin, self._toggle_pause)
-        await self._random.choices(commands, (5, 2, 2, 1))[0]()
+        commands = (self._roll_back, self._publish_models, self._toggle_pin, self._toggle_pause, self._revoke_key)
+        await self._random.choices(commands, (5, 2, 2, 1, 1))[0]()
 
     async def set_paused(self, is_paused: bool) -> None:
         await self._run_command(subjects.PAUSE, is_paused, lambda client: client.set_paused(is_paused))
@@ -91,28 +96,14 @@ class SimulatedOperator:
         await self._run_command(subjects.MODELS, 0, lambda client: client.roll_back(to))
 
     async def _publish_models(self) -> None:
-        """Import a pair of another shape. It must stay released if it has no trial, once hubs have downloaded it."""
+        """Import a pair of another shape. It must stay released if it has no trial."""
         pair, skip_canary = create_model_pair(hidden_width=self._random.randint(8, 40)), self._random.random() < 0.5
 
         async def publish_pair(client: CoreClient) -> int:
             number = await client.publish_models(pair, skip_validation=True, skip_canary=skip_canary)
-            if not skip_canary:
-                return 0
-            while not await self._is_downloaded(number):
-                await asyncio.sleep(self._network.fleet.distribution.poll_interval_s / 4)
-            return number
+            return number if skip_canary else 0
 
         await self._run_command(subjects.MODELS, 0, publish_pair)
-
-    async def _is_downloaded(self, number: int) -> bool:
-        """Return whether two machines each of a write quorum of hubs serve generation `number`."""
-        release, nodes = await self.read_release(), self._network.nodes
-        hub_ids = {
-            hub.id
-            for hub in self._network.fleet.hubs
-            if sum(nodes[machine.id].context.metrics["generation"] == number for machine in hub.machines) >= 2
-        }
-        return release is not None and all(has_write_quorum(ids, hub_ids) for ids in release.hub_sets)
 
     async def _toggle_pin(self) -> None:
         if release := await self.read_release():
@@ -123,6 +114,13 @@ class SimulatedOperator:
     async def _toggle_pause(self) -> None:
         if release := await self.read_release():
             await self.set_paused(not release.paused)
+
+    async def _revoke_key(self) -> None:
+        """No settings service runs, so only the version of the revocations reaches the core's processes."""
+        version = len(self._checker.commands[subjects.REVOCATIONS]) + 1
+        for core_id in self._network.fleet.cores_by_id:
+            self._network.nodes[core_id].context.revocations_version = version
+        await self._run_command(subjects.REVOCATIONS, version, lambda client: client.confirm_revocations(version))
 
     async def _run_command(self, subject: str, value: int, run: Callable[[CoreClient], Awaitable[int | None]]) -> None:
         """Record the command for the checker. A generation that `run` returns replaces `value`."""

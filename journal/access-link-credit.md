@@ -80,9 +80,24 @@ Home towers no longer need surplus for a jump, so the guests' whole part stays f
 home towers at 100, on 18 Mbps, are on time with 99.93% from 1 s after the loss, instead of 90.9%. With the home towers at 800 too, it is 39% instead of 2%.
 In 48 random runs with jumps, downloads, loss, restarts and partitions, the fullest access window was 93.6%.
 
+On real machines, 300 guests in an avalanche had 64 to 96% on time for five seconds, on access links that were a third full. Virtual time reproduces it with 14 guests
+beside 20 home towers on 40 Mbps of mixed backhaul, all at 162 rows/s with bursts. These are the guests' `link_capacity` misses of about 15,000 rows, from 1 s after the loss:
+
+| Step, in addition to those above it | Seeds 1 to 3 |
+| --- | --- |
+| Before: 10% of the link is free for a failover | 3,173, 970, 2,238 |
+| The guests' whole part is free, and each one's peak precedes any headroom | 328, 233, 253 |
+| Headroom in steps, and a small part of each lease that lasts 3.5 s, so that a guest can pay for its heartbeats after a lapse | 190, 91, 47 |
+| A guest may always renew its target. Each had been reduced by the whole deficit of the home towers | 402, 132, 273 |
+| Targets are scaled to what the home towers' unexpired leases leave. Before, the last guest to ask bore the whole difference | 27, 22, 21 |
+| A guest without a transfer gives that share to its escalations | 0, 13, 0 |
+
+A pool of 34% also gave 0, but cost saturated home towers 3% with a machine down.
+
 Wrong turns:
 
 - Paying for the burst in the access plan slowed every rollout by 3%. A tower now pays only while it lends, and until its bucket is full again.
+- Filling the burst takes 0.4 s from transfers, so a threshold at which a downloading tower hovered cost 5% of the link.
 - Taking each quarter second's demand as the peak raised it by noise. Home towers at 40% load then claimed the whole pool, and a guest lost 1,132 of 1,200 rows.
 
 The cost: guests on an oversubscribed link could take up to 60% of it while the home towers were idle, and now get 25%.

@@ -49,7 +49,32 @@ def test_guest_that_fails_over_gets_credit_at_once_although_home_towers_lease_th
         for tower_id in plan.link_rates:
             allocator.grant_credit(tower_id, IDLE if plan.is_guest(tower_id) else NORMAL, now_s)
     rates = [3 * allocator.grant_credit(f"tower-1-{index}", SATURATED, 9.01) for index in range(10)]
-    assert min(rates) == pytest.approx(plan.guest_pool_rate / 10, rel=0.01)
+    assert min(rates) == pytest.approx(0.95 * plan.guest_pool_rate / 10, rel=0.01)
+
+
+def test_guests_share_a_full_pool_in_proportion_although_leases_of_home_towers_outlast_their_demand():
+    plan = create_plan(20)
+    allocator, peaks = CreditAllocator(plan, 3, 0), [8000, 16_000, 32_000, 64_000] * 2
+    for step in range(40):
+        for index in range(10):
+            peak = 90_000 if (step + 4 * index) % 12 == 0 else 20_000
+            allocator.grant_credit(f"tower-0-{index}", Demand(20_000, peak, False), step / 4)
+        rates = [
+            3 * allocator.grant_guest_credit(f"tower-1-{index}", Demand(peak, peak, False), step / 4)[0]
+            for index, peak in enumerate(peaks)
+        ]
+    assert all(rate + GUEST_RATE_BYTES_PER_S > peak for rate, peak in zip(rates, peaks, strict=True))
+
+
+def test_credit_that_home_towers_can_spare_outlasts_the_short_lease():
+    plan = create_plan(20)
+    allocator = CreditAllocator(plan, 3, 0)
+    for now_s in range(10):
+        for index in range(10):
+            allocator.grant_credit(f"tower-0-{index}", NORMAL, now_s)
+        grants = [allocator.grant_guest_credit(f"tower-1-{index}", SATURATED, now_s) for index in range(10)]
+    rates, lasting_rates = (3 * sum(values) for values in zip(*grants, strict=True))
+    assert 0.2 * rates < lasting_rates < 0.3 * rates
 
 
 def test_access_link_that_carries_all_towers_gives_each_guest_its_link_rate():

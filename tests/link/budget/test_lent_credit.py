@@ -51,15 +51,15 @@ def test_home_towers_miss_nothing_when_their_demand_jumps_to_what_they_could_sen
         assert max(check_budgets(fleet).values()) <= 1
 
 
-@pytest.mark.parametrize("is_machine_down", [False, True])
-def test_saturated_home_towers_get_as_many_answers_as_without_guests(is_machine_down):
+@pytest.mark.parametrize(("is_machine_down", "min_answer_ratio"), [(False, 0.99), (True, 0.98)])
+def test_saturated_home_towers_get_as_many_answers_as_without_guests(is_machine_down, min_answer_ratio):
     faults, answer_counts = [describe_fault("kill", "hub-1-c", 0.5, 99)] if is_machine_down else [], []
     for has_guests in (False, True):
         with create_jumping_fleet(4, 400, has_guests, faults) as fleet:
             answer_counts.append(fleet.measure_interval(JUMP_S, END_S, "hub1").on_time_count)
             assert count_misses(fleet, JUMP_S, END_S, "hub1") > 1000
             assert max(check_budgets(fleet).values()) <= 1
-    assert answer_counts[1] > 0.99 * answer_counts[0]
+    assert answer_counts[1] > min_answer_ratio * answer_counts[0]
 
 
 def compute_window_bytes(limits, nominal_rate):

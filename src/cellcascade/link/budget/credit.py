@@ -19,12 +19,12 @@ from cellcascade.link.datagram.frames import Demand
 
 ESCALATION_HEADROOM = 2.0
 """A tower reports the escalations that it sent, so one that is limited by its credit doubles it with each report."""
-_GUEST_HEADROOMS = 1.0, 1.3, 1.6, ESCALATION_HEADROOM
+_HEADROOM_STEPS = 1.0, 1.3, 1.6, ESCALATION_HEADROOM
 _MAX_GUEST_SHARE = 0.95
 """Of the credit that home towers do not hold. The remainder is for a guest whose first rows come later."""
 SYNC_RESERVE_SHARE = 0.1
 """The part of `AccessPlan.guest_pool_rate` that even transfers leave unleased."""
-_SUFFICIENT_SHARE = 0.89
+_SUFFICIENT_SHARE = 0.915
 """With this share of its entitlement, a home tower escalates at the full rate, because its transfers give way."""
 ALLOCATION_INTERVAL_S = 0.25
 MAX_LEASES_PER_TOWER = 32
@@ -47,7 +47,6 @@ def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocatio
     limits = np.array([plan.link_rates[tower_id] for tower_id in demands])
     is_guest = np.array(list(map(plan.is_guest, demands)))
     mean, peak, is_syncing = np.array(list(demands.values()), dtype=np.float64).T
-    peak = peak + np.where(is_guest & (peak > 0), GUEST_RATE_BYTES_PER_S, 0)  # Its own rate carries control traffic.
     total = guaranteed.sum() + plan.pool_rate
 
     def raise_rates(lower: Rates, upper: Rates, offsets: Rates | float, reserved_rate: float) -> Rates:
@@ -60,9 +59,10 @@ def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocatio
 
     escalation_rates = np.clip(peak * ESCALATION_HEADROOM / ESCALATION_SHARE, guaranteed, limits)
     entitled_rates = np.array([plan.entitlements.get(tower_id, Entitlement()).rate for tower_id in demands])
-    shifted_rates = np.maximum(peak / ESCALATION_SHARE, escalation_rates - (1 - _SUFFICIENT_SHARE) * entitled_rates)
+    spare_rates = (1 - _SUFFICIENT_SHARE) * entitled_rates  # Near its limit, a tower keeps them.
+    shifted_rates = np.maximum(_HEADROOM_STEPS[1] * peak / ESCALATION_SHARE, escalation_rates - spare_rates)
     rates = guaranteed  # Guests get their headroom in steps, so that a busy one has about as much as a quiet one.
-    for headroom in _GUEST_HEADROOMS:
+    for headroom in _HEADROOM_STEPS:
         upper = np.where(is_guest, headroom * peak / ESCALATION_SHARE, shifted_rates)
         rates = raise_rates(rates, np.clip(upper, guaranteed, escalation_rates), 0.0, 0.0)
     rates = raise_rates(rates, escalation_rates, 0.0, 0.0)
@@ -87,6 +87,8 @@ def _compute_spare_rate(plan: AccessPlan) -> float:
 
 def _equalize_rates(lower: Rates, upper: Rates, offsets: Rates | float, total: float) -> Rates:
     """Return clip(level + `offsets`, `lower`, `upper`) for the highest level at which the sum is within `total`."""
+    if upper.sum() <= total:
+        return upper
     low_level, high_level = 0.0, float((upper - offsets).max())
     for _ in range(24):
         level = (low_level + high_level) / 2
@@ -108,8 +110,8 @@ class CreditAllocator:
         self._leases: dict[str, list[tuple[float, int]]] = {}
         self._committed_rates: dict[str, int] = {}
         self._allocation = Allocation({}, {})
-        self._guest_scale = 1.0
-        """The share of their allocation that guests can hold beside the unexpired leases of home towers."""
+        self._guest_scale = self._home_scale = 1.0
+        """The share of its allocation that each group can hold beside the unexpired leases of the other."""
         self._allocated_s = -math.inf
 
     def grant_guest_credit(self, tower_id: str, demand: Demand, now_s: float) -> tuple[int, int]:
@@ -147,6 +149,8 @@ class CreditAllocator:
         escalation_rate = self._allocation.escalation_rates.get(tower_id, 0.0) / self._machine_count
         if self.plan.is_guest(tower_id):
             target_rate *= self._guest_scale
+        else:
+            escalation_rate = max(self._home_scale * escalation_rate, min(escalation_rate, committed_rate))
         if is_failing_over:  # The other towers of its hub are about to ask too.
             guest_rates = [self._committed_rates.get(key, 0) for key in self.plan.link_rates if self.plan.is_guest(key)]
             free_rate = min(free_rate, (free_rate + sum(guest_rates)) / len(guest_rates))
@@ -187,7 +191,14 @@ class CreditAllocator:
             if expiry_s > now_s and tower_id in self.plan.link_rates
         }
         self._allocation = allocate_rates(self.plan, {tower_id: entry[1] for tower_id, entry in self._demands.items()})
-        self._allocated_s, is_guest = now_s, self.plan.is_guest
-        home_rate = self._machine_count * sum(rate for key, rate in self._committed_rates.items() if not is_guest(key))
-        guest_rate = sum(rate for key, rate in self._allocation.total_rates.items() if is_guest(key))
-        self._guest_scale = min(_MAX_GUEST_SHARE * (self.plan.pool_rate - home_rate) / max(guest_rate, 1), 1)
+        self._allocated_s, pool_rate = now_s, self.plan.pool_rate
+        home_held, guest_held = (self._machine_count * rate for rate in self._sum_groups(self._committed_rates))
+        home_target = self._sum_groups(self._allocation.escalation_rates)[0]
+        guest_target = self._sum_groups(self._allocation.total_rates)[1]
+        self._home_scale = min((pool_rate - guest_held) / max(home_target, 1), 1) if guest_held else 1
+        self._guest_scale = min(_MAX_GUEST_SHARE * (pool_rate - home_held) / max(guest_target, 1), 1)
+
+    def _sum_groups(self, rates: Mapping[str, float]) -> tuple[float, float]:
+        """Return the sum of `rates` over the home towers, and over the guests."""
+        guest_rate = sum(rate for tower_id, rate in rates.items() if self.plan.is_guest(tower_id))
+        return sum(rates.values()) - guest_rate, guest_rate

@@ -20,7 +20,7 @@ GUARANTEED_ACCESS_SHARE = 0.4
 """The part of an oversubscribed access link that is divided equally, and that towers use without credit."""
 GUEST_ACCESS_SHARE = 0.25
 """The part of the home towers' entitlements that a hub lends. With more, a lost machine would cost escalations."""
-LENDING_BURST_S = 1.1
+LENDING_BURST_S = 1.4
 """A home tower's further burst, as time at the rate that it lends. It lasts until the guests' leases have ended."""
 GUEST_RATE_BYTES_PER_S = 3000
 """What a tower may exchange with its standby hub without credit: heartbeats, probes, polls and reports."""

@@ -106,13 +106,13 @@ class AccessCredit:
         rate, entitlement = min(self.link_rate, rate), self._entitlement
         if self._home and not scheduler.sync_call_count:  # A guest's escalations may use the idle share of transfers.
             entitlement = Entitlement(self.link_rate)
-        limits, nominal_rate = compute_class_limits(scheduler.settings, rate, entitlement)
+        limits, nominal_rate = compute_class_limits(scheduler.settings, rate, Entitlement(entitlement.rate))
         is_lending = round(nominal_rate) < round(self._entitlement.rate)
         # A window may have begun with the burst, so the tower pays for it until a full bucket has given it back.
         self._has_burst = is_lending or (
             self._has_burst and not scheduler.budget.is_full(TrafficClass.ESCALATION, now_s)
         )
-        if entitlement.burst_bytes and not self._has_burst:
-            limits, nominal_rate = compute_class_limits(scheduler.settings, rate, Entitlement(entitlement.rate))
+        if self._has_burst:
+            limits, nominal_rate = compute_class_limits(scheduler.settings, rate, entitlement)
         scheduler.budget.set_limits(limits, nominal_rate, now_s)
         return needs_renewal or is_lending

@@ -41,7 +41,15 @@ ROLE_LAYERS = {
         {"policy"},
         {"fleet_status", "polling", "relay", "heap_trimmer", "http_server"},
     ],
-    "tower": [{"daemon"}, {"api", "generations", "log"}, {"decisions"}, {"escalation", "deltas"}, {"row"}],
+    "tower": [
+        {"process"},
+        {"handover"},
+        {"daemon"},
+        {"api", "generations", "log"},
+        {"decisions"},
+        {"escalation", "deltas"},
+        {"row"},
+    ],
     "hub": [{"daemon"}, {"deltas", "escalation", "generations", "query_relay"}, {"topology", "coalescer"}],
 }
 

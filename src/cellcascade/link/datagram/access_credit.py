@@ -3,15 +3,17 @@
 import math
 from typing import NamedTuple
 
-from cellcascade.link.budget.buckets import TrafficClass
+from cellcascade.link.budget.buckets import BUDGET_WINDOW_S, TrafficClass
 from cellcascade.link.budget.credit import ESCALATION_HEADROOM
 from cellcascade.link.budget.tower_budget import (
     CREDIT_LEASE_S,
     ESCALATION_SHARE,
     GUEST_LEASE_S,
     AccessPlan,
+    BudgetPart,
     Entitlement,
     compute_class_limits,
+    select_budget_part,
 )
 from cellcascade.link.datagram.frames import Demand
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
@@ -42,7 +44,8 @@ class AccessCredit:
         self._standby: AccessCredit | None = None
         self._entitlement = Entitlement()
         self._has_burst = False
-        self._mean_demand = self._peak_demand = 0.0
+        self.budget_part = BudgetPart.WHOLE
+        self.mean_demand = self.peak_demand = 0.0
         self._sampled_bytes, self._sampled_s = 0, -math.inf
         if home:
             home._standby, self.link_rate = self, home.link_rate
@@ -55,7 +58,7 @@ class AccessCredit:
             self._standby.link_rate = self.link_rate
 
     def get_demand(self) -> Demand:
-        return Demand(int(self._mean_demand), int(self._peak_demand), self._scheduler.sync_call_count > 0)
+        return Demand(int(self.mean_demand), int(self.peak_demand), self._scheduler.sync_call_count > 0)
 
     def is_needed(self, now_s: float) -> bool:
         if self._home:
@@ -65,7 +68,7 @@ class AccessCredit:
     def adopt_home_demand(self) -> None:
         """A standby that becomes active will get about the rows that the home hub has had."""
         assert self._home
-        self._peak_demand = max(self._peak_demand, self._home._peak_demand)
+        self.peak_demand = max(self.peak_demand, self._home.peak_demand)
 
     def update_demand(self) -> None:
         """The caller runs this once in HEARTBEAT_INTERVAL_S."""
@@ -74,8 +77,8 @@ class AccessCredit:
         if self._home:  # The home hub keeps the credit with which these rows can return.
             self._home._scheduler.escalation_demand_bytes += demand_bytes
             self._home._sampled_bytes += demand_bytes
-        self._mean_demand += 0.1 * (demand_bytes / HEARTBEAT_INTERVAL_S - self._mean_demand)
-        self._peak_demand = max(demand_bytes / HEARTBEAT_INTERVAL_S, 0.9 * self._peak_demand)
+        self.mean_demand += 0.1 * (demand_bytes / HEARTBEAT_INTERVAL_S - self.mean_demand)
+        self.peak_demand = max(demand_bytes / HEARTBEAT_INTERVAL_S, 0.9 * self.peak_demand)
 
     def sample_urgency(self, now_s: float) -> bool:
         """Return whether heartbeats are due after RENEWAL_INTERVAL_S. A home tower's then report its present demand."""
@@ -84,9 +87,9 @@ class AccessCredit:
         demand_bytes = self._scheduler.escalation_demand_bytes
         demand = (demand_bytes - self._sampled_bytes) / max(now_s - self._sampled_s, RENEWAL_INTERVAL_S)
         self._sampled_bytes, self._sampled_s = demand_bytes, now_s
-        if demand > _DEMAND_JUMP_FACTOR * self._peak_demand:
-            self._peak_demand = demand
-        return ESCALATION_HEADROOM * self._peak_demand > ESCALATION_SHARE * self._scheduler.budget.rate_bytes_per_s
+        if demand > _DEMAND_JUMP_FACTOR * self.peak_demand:
+            self.peak_demand = demand
+        return ESCALATION_HEADROOM * self.peak_demand > ESCALATION_SHARE * self._scheduler.budget.rate_bytes_per_s
 
     def update_rate(self, now_s: float) -> bool:
         """Use the leases that stay valid until the next call. Return whether it is due after RENEWAL_INTERVAL_S.
@@ -100,7 +103,7 @@ class AccessCredit:
             elif lease.start_s + CREDIT_LEASE_S > now_s + HEARTBEAT_INTERVAL_S:
                 rate += lease.lasting_rate
         self._access_rate = rate
-        needs_renewal |= bool(self._home) and ESCALATION_SHARE * min(rate, self.link_rate) < self._peak_demand
+        needs_renewal |= bool(self._home) and ESCALATION_SHARE * min(rate, self.link_rate) < self.peak_demand
         if self._standby and self._standby._scheduler.machines and not scheduler.is_hub_reachable(now_s):
             rate = max(rate, self._standby._access_rate)
         rate, entitlement = min(self.link_rate, rate), self._entitlement
@@ -114,5 +117,9 @@ class AccessCredit:
         )
         if self._has_burst:
             limits, nominal_rate = compute_class_limits(scheduler.settings, rate, entitlement)
-        scheduler.budget.set_limits(limits, nominal_rate, now_s)
+        if self.budget_part in (BudgetPart.SHARED, BudgetPart.BORROWED, BudgetPart.DRAINING):
+            # Both processes need the same shares, and either may have begun a window with the burst.
+            paid_rate = rate - entitlement.burst_bytes / BUDGET_WINDOW_S
+            limits, nominal_rate = compute_class_limits(scheduler.settings, paid_rate, Entitlement())
+        scheduler.budget.set_limits(select_budget_part(limits, self.budget_part), nominal_rate, now_s)
         return needs_renewal or is_lending

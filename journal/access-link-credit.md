@@ -97,6 +97,7 @@ A pool of 34% also gave 0, but cost saturated home towers 3% with a machine down
 Wrong turns:
 
 - Paying for the burst in the access plan slowed every rollout by 3%. A tower now pays only while it lends, and until its bucket is full again.
+- Each transfer gave way by the whole deficit of the escalations, which idled a quarter of the link for 3 s after a failover. It now gives way in proportion.
 - Filling the burst takes 0.4 s from transfers, so a threshold at which a downloading tower hovered cost 5% of the link.
 - Taking each quarter second's demand as the peak raised it by noise. Home towers at 40% load then claimed the whole pool, and a guest lost 1,132 of 1,200 rows.
 

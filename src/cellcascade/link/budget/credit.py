@@ -26,6 +26,8 @@ SYNC_RESERVE_SHARE = 0.1
 """The part of `AccessPlan.guest_pool_rate` that even transfers leave unleased."""
 _SUFFICIENT_SHARE = 0.915
 """With this share of its entitlement, a home tower escalates at the full rate, because its transfers give way."""
+_DEFICIT_FACTOR = 2.0
+"""A lease gives way to others' escalations by this multiple of its share, because some leases cannot give way."""
 ALLOCATION_INTERVAL_S = 0.25
 MAX_LEASES_PER_TOWER = 32
 
@@ -156,7 +158,9 @@ class CreditAllocator:
             free_rate = min(free_rate, (free_rate + sum(guest_rates)) / len(guest_rates))
         available_rate = committed_rate + free_rate
         # Without this limit, towers that sync once per lease would renew the whole pool and starve escalations.
-        priority_limit = max(escalation_rate, available_rate - self._compute_escalation_deficit(tower_id))
+        if (spare_rate := free_rate - self._compute_escalation_deficit(tower_id)) < 0:
+            spare_rate *= min(_DEFICIT_FACTOR * committed_rate / max(sum(self._committed_rates.values()), 1), 1)
+        priority_limit = max(escalation_rate, committed_rate + spare_rate)
         if self.plan.is_guest(tower_id):  # Its target already leaves room for home towers, so it may always renew that.
             available_rate -= min(self._compute_escalation_deficit(tower_id, includes_guests=False), max(free_rate, 0))
         rate = max(0, int(min(target_rate, available_rate, priority_limit)))

@@ -52,12 +52,14 @@ class Pacer:
     It runs under SCHED_IDLE, so that the tower preempts it at once, except after a saturated CPU has starved it.
     """
 
+    _INITIAL_CPU_SHARE = _SPARE_CPU_SHARE
+
     def __init__(self, core_count: float, pid: int, on_process_exit: Callable[[], None]) -> None:
         self._core_count = core_count
         self._pid, self._on_process_exit = pid, on_process_exit
         self._tower_clock = ~pid << 3 | 2  # What clock_getcpuclockid(3) returns on Linux.
         self._tower_sample = time.monotonic(), time.clock_gettime(self._tower_clock)
-        self._cpu_share = _SPARE_CPU_SHARE * core_count
+        self._cpu_share = self._INITIAL_CPU_SHARE * core_count
         self._last_cpu_s = 0.0
         self._pause_end_s = 0.0
         """The time at which the CPU time so far is within the share."""
@@ -112,7 +114,9 @@ class Pacer:
 
 
 class SameCpuPacer(Pacer):
-    """Also follows the tower to its CPU."""
+    """Also follows the tower to its CPU, and assumes that the tower is busy until it has measured its load."""
+
+    _INITIAL_CPU_SHARE = _MIN_CPU_SHARE
 
     def _update_share(self) -> bool:
         move_to_cpu_of(self._pid)

@@ -24,9 +24,13 @@ _OOM_SCORE_PATH = Path("/proc/self/oom_score_adj")
 
 
 def prepare_daemon(role_name: str, description: str, arguments: list[str]) -> tuple[argparse.Namespace, Launch]:
-    signal.signal(signal.SIGALRM, signal.SIG_IGN)  # Ends the pauses of `main`.
-    parser = _create_parser(role_name, description)
-    options = parser.parse_args(arguments)
+    try:
+        parser = _create_parser(role_name, description)
+        options = parser.parse_args(arguments)
+        options.core_count = min(count_cores(), len(options.id))
+    finally:
+        if signal.getsignal(signal.SIGALRM):  # Ends the pauses of `main`.
+            signal.signal(signal.SIGALRM, signal.SIG_IGN)
     if len(options.id) > (len(set(options.id)) if role_name == "tower" else 1):
         parser.error("--id may be repeated only for different towers")
     gc.disable()  # Until the imports have ended. Collections would take an eighth of their time.
@@ -39,7 +43,6 @@ def prepare_daemon(role_name: str, description: str, arguments: list[str]) -> tu
 def _prepare_tower(options: argparse.Namespace) -> Launch:
     # aiohttp's import would spend 0.1 s on loading the public certificate authorities, which a tower never trusts.
     os.environ["SSL_CERT_FILE"] = os.devnull
-    options.core_count, cpus = min(count_cores(), len(options.id)), os.sched_getaffinity(0)
     if not (options.take_over or options.detach):
         return Launch(stored_sockets=take_stored_socket())
     report_success = detach_process() if options.detach else None
@@ -52,6 +55,7 @@ def _prepare_tower(options: argparse.Namespace) -> Launch:
         memory_limit.callback(_OOM_SCORE_PATH.write_text, _OOM_SCORE_PATH.read_text())
         _OOM_SCORE_PATH.write_text("1000")
     if pid := get_peer_credentials(predecessor)[0]:
+        cpus = os.sched_getaffinity(0)
         cpu_limit.callback(_restore_policy, os.sched_getscheduler(0), os.sched_getparam(0), cpus)
         os.register_at_fork(after_in_child=lambda: os.sched_setaffinity(0, cpus))  # The background process.
         pacer = SameCpuPacer(options.core_count, pid, on_process_exit=cpu_limit.close)

@@ -102,6 +102,7 @@ def list_generation_phases(run: Run) -> Iterator[Phase]:
                     yield run.build_phase(f"{name}: hub machines load", start_s, loaded_s)
                     activated_s = run.find_first_times_s("generation_activated", start_s, number)
                     yield run.build_phase(f"{name}: towers activate", event["time_s"], activated_s)
+                    break
 
 
 def list_fault_phases(run: Run) -> Iterator[Phase]:
@@ -145,7 +146,7 @@ def describe_roles(samples: dict[str, np.ndarray], start_s: float, end_s: float)
             keys = np.unique(rows[:, 1], return_inverse=True)[1]
             busiest = (np.bincount(keys, rows[:, 2]) / np.bincount(keys)).max()
             running, run_queue, kernel, disk = main
-            shares = running - kernel, kernel, run_queue, disk, 1 - running - run_queue - disk, busiest, *others[::3]
+            shares = running - kernel, kernel, run_queue, disk, 1 - running - run_queue - disk, busiest, others[0]
             yield [role, *(f"{share:.1%}" for share in shares)]
 
 
@@ -197,7 +198,7 @@ def print_report(run: Run) -> None:
     for phase in (phase for phase in phases if len(phase.finish_times_s) > 1 or "released all" in phase.name):
         print(f"{phase.name}, up to the 90%:\n")
         print_table(
-            "Role, Computing, Kernel, Run queue, Disk, Idle, Busiest, Other threads running, Other threads on disk",
+            "Role, Computing, Kernel, Run queue, Disk, Idle, Busiest, Other threads",
             describe_roles(samples, phase.start_s, phase.start_s + phase.compute_percentiles_s()[1]),
         )
 

@@ -9,3 +9,95 @@ One machine of 32 cores runs about 150 towers at full load, so it cannot show th
 3. What gives way first when the escalations, the model or one hub grow beyond the design?
 
 A rehearsal with four hubs on 19 machines checks the method, and answers the third question.
+
+## Method
+
+One run of `scenarios/fleet_9000_incidents.toml` with the daemons of `4f8e87c3`: 9,000 towers, 60 hubs and two core sites on 219 virtual
+machines with 8 AMD EPYC cores each. It made 1.35 billion decisions in 380 s, and cost 370 core-hours. `tools/profile_run/sample.py` read each
+thread's scheduler counters once a second, `report.py` joined them with the logs, and py-spy sampled the core's stacks at 25 Hz.
+
+**What is not full size.** The fleet has its full node count and request rate, but small models, ten towers in a process, and a period of 30 s
+instead of 900. So the core handles 30 times the real rate of deltas and rounds; its reports, polls and metrics have their real rate. The 40 MB row is from
+650 towers on 19 machines, with the real period and 6.9% steal time. The 2 GB hub model did not run: it needs GPUs.
+
+**The hosts were noisy.** Steal time was 12.5% on average (the previous full run had 2.7%), 26% on the second core site, and up to 61% on a hub host.
+The real network added a median round trip of 3.9 ms, which the relays subtract, and a p99 of 23 ms, which they cannot. So this run shows what
+breaks on slow machines. It does not compare the code with an earlier release.
+
+## The table
+
+Times are in seconds unless marked. The tail is from 90% to the last. A mean tower link has a round trip of 16 ms and 2 Mbps; an uplink has 20 ms,
+and the link between the sites 30 ms.
+
+| Phase | Limit, and how it is counted | Half | 90% | Last | Up to the 90%, the machines were | The last ones |
+| --- | --- | --- | --- | --- | --- | --- |
+| A local decision | About 0.1 ms: a socket round trip and a small model. The client's tick adds up to 2 ms | 1.9 ms | p99: 21.8 ms | p99.9: 74 ms | Tower processes: 29% computing, 4% in the kernel (sending), 3% in the run queue, 0.4% on disk, and 64% idle or stolen | Slower machines: the hypervisor stopped a CPU for up to 510 ms |
+| An escalation | 18 ms: the round trip, and 0.55 kB at 2 Mbps | 27.7 ms | p99: 54.4 ms | Cut off at 60 ms | Of a mean 27.4 ms: 20.4 on the link, 3.5 waiting in the tower for a batch, 1.9 unread, 1.6 in the hub. Workers: 27% computing, 5% kernel, 10% run queue | Slower machines, and longer links: 66% of the misses are link delay, 27% tower stalls and 4% hub queues |
+| **Escalations on time** | 99.996%: loss bursts | | | **96.3%** | | By the tower host's steal time: 99.3 to 99.5% under 6%, 98.2% to 12%, 95.4% to 24%, 85.5% above |
+| A delta of 8.6 kB, sealed to acknowledged (113,011) | 0.07: its bytes and two round trips | 0.49 | 1.40 | 18.5 | Waiting for the hub's control process, which was 18% busy and 10% in the run queue | Not traced. The log shows calls that timed out after 3 s |
+| A fold, commit to loaded on 180 hub machines; the best of the first three rounds | 0.15: one commit, four uplink round trips, 0.3 MB | 5.5 | 6.1 | 8.2 | **Waiting for the core.** The leader's event loop ran 72% of the time | Slower machines: 25% steal time |
+| The same, worst round | 0.15 | 17.9 | 18.3 | 19.3 | The same, at 81%. Two quorum writes timed out. With four hubs: 1.4, 1.5 and 1.5 | 58% steal time |
+| Its canary trial | 7.5: a quarter period | | | 14 to 17 | Waiting for the report intervals | |
+| Its release to 9,000 towers | 0.1: three round trips and two writes | 0.83 | 1.29 | 2.56 | Waiting for the end of a 1 s poll, which spreads the work on purpose | Slower machines: 23% steal time |
+| A hub is lost: 150 towers use their standby | 0.06: one missed deadline | 0.25 | 0.59 | 1.34 | Waiting for enough unanswered rows | Probably less work: a quiet tower notices later |
+| The same towers take releases from it | 1: one poll | 3.6 | 4.2 | 4.6 | Waiting for the polls to time out | No tail |
+| The leading site is lost: the other leads | The lease | | | 4.7 | Waiting for the lease | |
+| **A rollback during both losses,** command to 7,950 towers | 0.15 | **20.0** | **32.9** | **44.9** | **Waiting for the core.** Its only event loop ran 78% of the time, and had the rest stolen. Hubs were 71% idle | Two hubs, whose polls of the core kept timing out |
+| A rollback with both sites up, release to 9,000 towers | 0.1 | 0.54 | 1.29 | 3.87 | As for a release | More work: 87 of the last 90 are at the hub with 300 towers |
+| 1,050 towers return from a reboot, first start to activation | 0.8: 210 key exchanges at 250 a second | 3.2 | 4.5 | 7.3 | Towers 61% idle, hubs 63%; starting processes and waiting for sessions | Slower machines: 18% steal time |
+| **`publish` of 4 MB,** command to commit | 1 | | | **230** | **Waiting for the core:** the command got through only when the load had ended | |
+| **An import of 40 MB,** commit to 650 towers | 160 on a tower's link; 320 on the 300 Mbps access link of the hub with 300 towers | 369 | 536 | Over 599: 22 had not finished | **Sending:** the largest hub's access link was 89% full. Smaller hubs then waited for the canary trial, which passed at 361. Hub control 27% busy, the core 12% | More work: all 22 are at the largest hub, on long or lossy links, and 17 on a host with 13% steal time. That hub's link had fallen to 28% |
+
+The kernel's disk counter is usable only for main threads; for others it exceeded the elapsed time. No link was the limit: in the sampled windows, towers used at most 45% of their
+budget outside the avalanche, access links 15%, and uplinks 4%.
+
+The checker found no wrong label, no wrong generation and no budget violation. 2.3 million fallbacks were late. 32,617 of 116,614 deltas were still unfolded
+when the run ended, which it counts against `exactly_once`: the core had fallen about 110 s behind, and the rollbacks had left lineages that it folds one per period.
+Towers released fewer deltas (73,966) than were folded (83,997).
+
+The lost hub's towers had **99.54%** on time from 1 s after the loss, at 3% steal time, against a target of 99.9%. They had 99.8% outside the outage.
+
+## What follows
+
+**The core is busy, so give it less to do.** Everything that waits for it is 30 to 300 times its limit. One event loop takes the reports of 9,000 towers, summarizes
+them, answers polls and writes to the quorum. Even a follower ran 51 to 67% of the time. On a host with 26% steal time the leader had no slack, calls timed out, and each timeout
+cost a TLS handshake. 22 of 38 `status` calls failed.
+
+| Share of the leader's event loop while it was saturated | |
+| --- | --- |
+| Calls from hubs, of which decoding and dispatch take 15 points | 33% |
+| Metrics and the fleet summary | 14% |
+| TLS handshakes | 8% |
+| Merging towers' scores for the quality checks | 6% |
+| Writing responses | 4% |
+| The quorum's own calls | 2% |
+
+Other threads of that process ran for up to 24% more, partly to rank 9,000 towers for each canary. The quorum costs little itself, but it makes a fold and
+each command wait for round trips through that queue.
+
+**Requests are within 1.6 times their limit in the median, and their tail is the machines.** Steal time on the tower's host decides the main figure, and repeating work elsewhere cannot help a
+stopped tower. What the code can still gain is slack: a row waits 3.5 ms for its batch on purpose, and distant towers, which have 10 ms to spare, had 89.9%.
+
+**A large import is within about twice its limit, and sending.** Only fewer bytes help most towers. Its tail needs the slow links to get their share first, and the canaries theirs before
+the towers that only prefetch.
+
+**Otherwise towers and hubs mostly wait for timers:** the poll interval, the report interval and timeouts. These matter little beside a period of 15 minutes.
+
+## Beyond the design
+
+Four hubs with 650 towers ran on 19 machines, with 2.6% steal time. Every tower's escalation share rose in steps of 20 s, and the hub with 300 towers was then lost at 40%.
+
+| Escalation share | Escalations/s | On time | Main causes of the misses |
+| --- | --- | --- | --- |
+| 5% | 15,000 | 99.89% | Link delay |
+| 20% | 50,000 | 99.79% | Link delay |
+| 40% | 105,000 | 99.26% | Link delay, tower stalls |
+| 70% | 173,000 | 98.96% | Link delay, hub queues |
+| 40%, and a hub is lost | 105,000 | 97.64% | Link capacity |
+
+Nothing collapsed. The hard case is the last row: in the first four seconds the guests had 64, 80, 81 and 88% on time, although no access link was a third full.
+They got access credit too slowly.
+
+In the rehearsal, one of three hub hosts had 48% steal time, so every hub had one slow machine. The canaries then needed 52 to 136 s for 4 MB, against a limit of 16 s, while
+the access links were half empty. Towers spread their chunk requests evenly over the machines, which probably lets the slowest one set the pace. Three of 150
+guests also took a rollback only after up to 11.4 s.

@@ -28,6 +28,12 @@ def test_migrate_gives_the_core_unit_a_writable_archive_outside_its_data(tmp_pat
     assert "archive" not in (directory / "systemd/cellcascade-tower@.service").read_text().lower()
 
 
+def test_tower_unit_outweighs_other_units_and_raises_no_background_work():
+    lines = render_units(build_fleet())["cellcascade-tower@.service"].splitlines()
+    assert {"CPUWeight=10000", "Slice=system.slice", "LimitNICE=-10"} <= set(lines)
+    assert not any(line.startswith("Nice=") for line in lines)
+
+
 def test_hub_unit_creates_the_gpu_device_files_as_root_only_where_the_driver_is_installed(tmp_path):
     unit = render_units(build_fleet())["cellcascade-hub@.service"].replace("\\\n", "")
     (command,) = re.findall(r"^ExecStartPre=-\+(.*)", unit, re.MULTILINE)
@@ -37,3 +43,10 @@ def test_hub_unit_creates_the_gpu_device_files_as_root_only_where_the_driver_is_
         (tmp_path / name).write_text(f'#!/bin/sh\necho {name} "$@"')
         (tmp_path / name).chmod(0o755)
     assert run_command().stdout.splitlines()[1:] == ["nvidia-modprobe -u -c 0", "nvidia-smi -L"]
+
+
+def test_tower_unit_reloads_with_the_command_that_starts_it():
+    unit = render_units(build_fleet())["cellcascade-tower@.service"].replace("\\\n", "")
+    settings = dict(line.split("=", 1) for line in unit.splitlines() if "=" in line and not line.startswith("#"))
+    assert settings["ExecReload"].split() == [*settings["ExecStart"].split(), "--detach"]
+    assert [settings[name] for name in ("NotifyAccess", "FileDescriptorStoreMax", "RestartSec")] == ["all", "1", "10ms"]

@@ -30,6 +30,7 @@ from cellcascade.settings.messages import (
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.storage.record_file import write_record
 from tests.local_fleet import format_host
+from tests.settings import settings_fleet
 from tests.settings.settings_fleet import RELEASE, run_fleet
 from tests.waiting import wait_until
 
@@ -235,6 +236,23 @@ async def test_a_hub_is_removed_only_without_towers_and_unfolded_deltas(tmp_path
             await fleet.call_core("a", LIST_SETTINGS, Empty(), "west-a")
 
 
+async def test_a_push_removes_no_hub_before_the_others_store_every_generation(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        settings_fleet, "RELEASE", replace(settings_fleet.RELEASE, hub_sets=(("east", "north", "west"),))
+    )
+    async with run_fleet(tmp_path, hub_ids=("east", "west", "north")) as fleet:
+        for name in "abc":
+            fleet.contexts[f"north-{name}"].has_unfolded_deltas = lambda: False
+        with fleet.edit_fleet_file() as document:
+            del document["hubs"][2]
+        fleet.has_hub_quorum = False
+        with pytest.raises(push.HubInUseError, match="must first store every generation: only north has"):
+            await fleet.push()
+
+        fleet.has_hub_quorum = True
+        assert (await fleet.push()).confirmed_count == 11
+
+
 async def test_a_push_removes_at_most_half_of_the_hubs(tmp_path):
     async with run_fleet(tmp_path, hub_ids=("east", "west", "north")) as fleet:
         for machine_id in (f"{hub_id}-{name}" for hub_id in ("west", "north") for name in "abc"):
@@ -274,10 +292,7 @@ async def test_a_hub_is_removed_once_a_tower_that_missed_its_move_has_confirmed_
         assert (await fleet.push()).confirmed_count == 8
 
 
-UNLISTED_TOWER = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the former hub no longer lists the tower")
-
-
-@pytest.mark.parametrize("standby_hub", [True, pytest.param(False, marks=UNLISTED_TOWER)])
+@pytest.mark.parametrize("standby_hub", [True, False])
 async def test_a_tower_that_is_restored_from_before_its_move_finds_its_hub(tmp_path, standby_hub):
     async with run_fleet(tmp_path, standby_hub=standby_hub) as fleet:
         image = shutil.copytree(

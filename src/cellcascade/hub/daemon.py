@@ -5,6 +5,7 @@ from pathlib import Path
 from cellcascade.hub.deltas.service import DeltaService
 from cellcascade.hub.escalation.worker_pool import WorkerPool
 from cellcascade.hub.generations.sync import HubGenerationSync
+from cellcascade.hub.query_relay import add_answer_handler
 from cellcascade.link.datagram.hub_link import HubLink
 from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
@@ -17,6 +18,7 @@ from cellcascade.settings.store import SettingsStore
 from cellcascade.settings.sync import SettingsSync
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.endpoints import HttpEndpoints
+from cellcascade.telemetry.peer_inputs import PeerInputService
 from cellcascade.telemetry.reporting import HubTelemetry
 
 
@@ -25,18 +27,21 @@ async def run_hub(
 ) -> None:
     router = Router()
     link = HubLink(context, credentials, router)
+    PeerInputService(context, router)
     workers = WorkerPool(context, link, data_directory, lambda: sync.get_released())
     async with HttpTransport(context, credentials) as transport:
         sync: HubGenerationSync = HubGenerationSync(
             context, transport, router, credentials.keyring, workers.set_generations
         )
+        telemetry = HubTelemetry(context, transport, router, sync.get_load_reports)
+        add_answer_handler(transport, router, telemetry)
         node = run_components(
             context,
             link,
             workers,
             sync,
             DeltaService(context, transport, router, sync, CertificateSigner(credentials)),
-            HubTelemetry(context, transport, router, sync.get_load_reports),
+            telemetry,
             SettingsSync(context, transport, router, settings),
             CertificateMonitor(context, credentials),
             HttpServer(context, credentials, router),

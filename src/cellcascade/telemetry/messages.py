@@ -16,6 +16,7 @@ from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.action_costs import Comparisons
 from cellcascade.model.training.scores import ClassCounts, Scores
 from cellcascade.protocol.client import ErrorCode, FallbackReason
+from cellcascade.telemetry.decision_messages import PendingQueries
 from cellcascade.telemetry.escalations import HISTOGRAM_BYTES, MISS_CAUSES
 
 LINK_COUNTERS = ("link_bytes_total:up", "link_bytes_total:down")
@@ -37,11 +38,16 @@ COUNTER_NAMES = (
     "client_errors_total:protocol",
     "overflow_rows_total",
     "standby_escalated_total",
+    "expired_outcomes_total",
+    *(f"unlogged_decisions_total:{name}" for name in ("rare_action", "escalation_or_fallback", "unclassified")),
+    "shed_rows_total",
 )
 """Keys of `NodeContext.metrics`, in wire order. A change other than an append needs new method versions."""
 _COUNTER_INDICES = {name: index for index, name in enumerate(COUNTER_NAMES)}
 
 MAX_CONDITION_COUNT = 8
+MAX_DRIFTED_INPUT_COUNT = 3
+DRIFT_CONDITION = "input_drift"
 MAX_NAME_LENGTH = 48
 MAX_EXPLANATION_LENGTH = 300
 
@@ -107,6 +113,8 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Of `generation` with the replay's generation, on the same outcomes. None if the tower cannot compare them."""
     action_counts: Annotated[tuple[ClassCounts, ...], msgspec.Meta(max_length=len(DecisionType))] = ()
     """The final decisions since the boot, by decision type and action."""
+    drifted_inputs: Annotated[tuple[Name, ...], msgspec.Meta(max_length=MAX_DRIFTED_INPUT_COUNT)] = ()
+    """The values that the condition `input_drift` describes."""
 
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))
@@ -134,6 +142,6 @@ class HubReport(msgspec.Struct, frozen=True, array_like=True):
     """By tower ID. The core ignores the IDs that are neither towers nor guests of the sender's hub."""
 
 
-REPORT_TOWER = Method("telemetry.tower.v2", NodeReport, Empty, (Role.TOWER,))
-REPORT_HUB = Method("telemetry.hub.v2", HubReport, Empty, (Role.HUB,))
+REPORT_TOWER = Method("telemetry.tower.v2", NodeReport, PendingQueries, (Role.TOWER,))
+REPORT_HUB = Method("telemetry.hub.v2", HubReport, PendingQueries, (Role.HUB,))
 REPORT_CORE = Method("telemetry.core.v1", NodeReport, Empty, (Role.CORE,))

@@ -11,6 +11,7 @@ from cellcascade.model.training.scores import Quality
 from cellcascade.telemetry.escalations import StageTime
 
 MAX_MATCHED_TOWERS = 500
+MAX_LISTED_INPUT_COUNT = 8
 MAX_QUERY_LENGTH = 253
 VOLATILE_WATERMARK_QUERY = "volatile_watermark"
 
@@ -32,6 +33,8 @@ class Traffic(msgspec.Struct, frozen=True):
     """By cause."""
     stage_times: dict[str, StageTime] = {}
     """Of the answered escalations."""
+    shed_share: float = 0.0
+    """Of the requests, those that the tower model had no time for."""
 
     @property
     def error_share(self) -> float:
@@ -133,6 +136,8 @@ class FleetSummary(msgspec.Struct, frozen=True):
     conditions: dict[str, ConditionSummary]
     has_outage: bool
     """A hub and some of its towers are unreachable. They probably fall back, which the other figures do not show."""
+    drifted_inputs: dict[str, ConditionSummary] = {}
+    """By name, the MAX_LISTED_INPUT_COUNT input values that have drifted on the most towers."""
 
 
 class TowerQuery(msgspec.Struct, frozen=True):

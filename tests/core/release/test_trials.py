@@ -65,7 +65,7 @@ def test_canary_set_grows_by_one_tower_at_a_time(generation):
     serving_ids = set(list(fleet.towers_by_id)[::2])
     state = start_canary_stage(CoreState(release=Release(sequence=1, head=generation, released=1)), fleet, serving_ids)
     for expected_count in (2, 3):
-        state = state.update_release(canary_rank_limit=find_wider_rank_limit(state.release, fleet, serving_ids))
+        state = state.update_release(canary_rank_limit=find_wider_rank_limit(state.release, fleet, serving_ids, ()))
         assert [state.release.get_target(key) for key in fleet.towers_by_id].count(generation) == expected_count
 
 
@@ -98,6 +98,7 @@ async def test_import_passes_every_stage_and_a_learned_generation_skips_the_hub_
             "unknown_decision_type",
         ),
         ({}, Behavior(log_loss=1.5), FAST_LOAD, "log loss"),
+        ({}, Behavior(shed_share=0.08), FAST_LOAD, "share of shed rows"),
         ({}, Behavior(fallback="hub_error", fallback_share=1), FAST_LOAD, "missed escalations"),
         ({}, Behavior(fallback="hub_overloaded", fallback_share=0.4), SLOWER_LOAD, "missed escalations"),
         ({}, Behavior(fallback_share=1), FAST_LOAD, "unanswered escalations"),

@@ -77,7 +77,9 @@ class HubRecovery:
             log.emit_event("core_state_confirmed", head=release.head, epoch=epoch)
         else:
             await self._fetch_manifests()
-            final = [key for key in extend_chain(self._chain, stale) if key not in release.pending_folds]
+            # Only a later core can have voided a pending fold, whose deltas may have no other copy.
+            is_latest = stale.is_current and survey.highest.sequence == release.sequence
+            final = [key for key in extend_chain(self._chain, stale) if is_latest or key not in release.pending_folds]
             state = merge_states(own, others, newest, self._chain.build_graph())
             state = self._enter_epoch(state, promise, epoch, is_intact=False)
             if newest is not own:  # A lost commit may have published or overridden it.
@@ -106,6 +108,8 @@ class HubRecovery:
         Otherwise the core must release a higher number, even for the same models, because no tower may go back.
         """
         if stale.head and (self._survey.is_forced() or not (stale.is_current or self._survey.is_complete())):
+            return False
+        if stale.head and self._survey.tower_number:
             return False
         # A restored node can hold a commit that the others never used, and whose number they have issued again.
         for signed, release in self._survey.releases.items():
@@ -137,6 +141,8 @@ class HubRecovery:
                 head=released,
                 released=released,
                 fleet_format=newest.fleet_format,
+                pending_folds=tuple(number for number in release.pending_folds if number in kept),
+                stored_lineages=newest.stored_lineages,
                 **{name: getattr(release, name) for name in (*COMMAND_FIELDS, "hub_sets", "read_back")},
             ),
             retained=(),
@@ -198,7 +204,7 @@ def _plan_read_back(survey: Survey, epoch: int) -> ReadBack:
     highest = survey.highest
     earlier = highest.read_back or ReadBack(epoch, highest.min_generation)
     if survey.is_forced() or earlier.is_forced or not highest.hub_sets:
-        return ReadBack(epoch)
+        return ReadBack(epoch, tips=tuple(sorted({*earlier.tips, *highest.branch_tips})))
     stored = {number for answer in survey.answers.values() for number in answer.generations}
     pending = {*earlier.pending_folds, *highest.pending_folds}
     tips = {*earlier.tips, *highest.branch_tips, *(pending & stored)}

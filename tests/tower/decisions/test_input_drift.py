@@ -10,10 +10,13 @@ import numpy as np
 import pytest
 
 from cellcascade.config.fleet import Role
+from cellcascade.config.learning import LearningSettings
 from cellcascade.core.fleet_status import FleetStatus
+from cellcascade.lab.bench.quality.fleet import LearningFleet
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.rpc import Peer, RejectedError, Router
 from cellcascade.model import input_profile as profiles
+from cellcascade.model.publication import calibrate_pair
 from cellcascade.model.schema import InputSpec, Schema
 from cellcascade.model.spec import DecisionType, Gate, LabelledRows
 from cellcascade.telemetry.peer_inputs import EXCHANGE_INPUTS, PeerInputService, TowerInputs
@@ -22,6 +25,7 @@ from cellcascade.telemetry.reporting import HubTelemetry, TowerTelemetry
 from cellcascade.tower.decisions.drift_detector import ACCEPTANCE_TIME_S, HOLD_PROFILE_COUNT, DriftDetector
 from cellcascade.tower.decisions.input_monitor import InputMonitor
 from cellcascade.tower.decisions.recent_rows import RecentRows
+from tests.model.synthetic import draw_rows, get_trained_pair
 from tests.telemetry.support import DirectTransport, build_fleet, create_context, run_components
 
 NAMES = ("rsrp", "snr", "bit_rate", "is_5g", "reserved", "neighbour_rsrq")
@@ -291,6 +295,20 @@ def test_profile_of_a_kept_gate_applies_to_renamed_values_and_not_to_moved_input
     )
     assert np.isfinite(profiles.read_calibration_profile(gate, unnamed)).all()
     assert np.isnan(profiles.read_calibration_profile(gate, moved)).all()
+
+
+def test_calibration_rows_replace_the_profile_and_learning_keeps_it():
+    def read_median(pair):
+        return profiles.read_calibration_profile(pair.gates[0], pair.schema)[profiles.MEDIAN, 0]
+
+    rows = draw_rows(2000, seed=1)
+    rows.features[:, 0] += 1
+
+    learned = LearningFleet(get_trained_pair()).run_period([rows] * 32)
+    imported = calibrate_pair(get_trained_pair(), rows, LearningSettings())
+
+    assert learned is not get_trained_pair() and read_median(learned) == read_median(get_trained_pair())
+    assert (read_median(learned), read_median(imported)) == pytest.approx((0, 1), abs=0.15)
 
 
 def test_history_covers_the_columns_beyond_an_encoded_profile_and_accepts_a_change_after_a_day():

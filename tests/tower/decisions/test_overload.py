@@ -1,6 +1,7 @@
 """An overload costs only the excess rows. The model's calls advance a simulated clock."""
 
 import asyncio
+import itertools
 import socket
 from collections import defaultdict
 
@@ -118,6 +119,22 @@ def test_bursts_that_fit_the_deadline_are_computed_also_after_an_overload(has_fa
 def test_fast_model_answers_every_row_after_a_stall():
     rows = SimulatedTower(call_ns=50_000, row_ns=5000).serve_requests(draw_requests(2000, 1, 3), stall_s=(1.5, 2.5))
     assert rows["latency_ms"].max() > 900 and not rows["is_shed"].any()
+
+
+def test_fast_model_answers_every_row_of_one_large_request():
+    tower = SimulatedTower(has_fallback=True, call_ns=50_000, row_ns=15_000)
+    rows = tower.serve_requests([*draw_requests(2000, 1, 2), (1.5, 7000, 1)])
+    assert rows["latency_ms"].max() > 100 and not rows["is_shed"].any()
+
+
+def test_queue_is_sized_by_wall_time_when_a_quota_suspends_every_third_call():
+    def suspend_tower():
+        tower.now_ns += 12_000_000 * next(is_suspended)
+
+    is_suspended = itertools.cycle([False, False, True])
+    tower = SimulatedTower(has_fallback=True, call_ns=50_000, row_ns=10_000, on_call=suspend_tower)
+    rows = tower.serve_requests(draw_requests(30_000, 1, 2))
+    assert rows["is_shed"].any() and rows["latency_ms"][rows["issued_s"] > 1.2].max() < 30
 
 
 def test_slow_model_is_on_time_soon_after_a_stall():

@@ -4,7 +4,6 @@ Invariant: before each model call, the queue holds no more rows than the model c
 (journal/tower-overload.md). The limit is on work and not on age, so a model with spare capacity answers every row.
 """
 
-import statistics
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator
 from itertools import compress
@@ -47,8 +46,10 @@ class RequestQueue:
         self._timed_model: ServedModel | None = None
         self._batch_row_limit = _MIN_BATCH_ROWS
         """For `_timed_model`."""
-        self.step_times_s = deque([0.0], maxlen=5)
-        """The wall time of the last batches, with the work between them. A stall does not affect their median."""
+        self._is_model_cheap = False
+        """Whether `_timed_model` has ever computed the largest batch within the target time."""
+        self.step_times_s = deque([0.0, 0.0], maxlen=8)
+        """The wall time of the last batches, with the work between them."""
         self._step_start_ns = self.step_end_ns = 0
         self._backlog_start_ns: int | None = None
         """None if the last batch emptied the queue without shedding."""
@@ -62,6 +63,10 @@ class RequestQueue:
         """Return whether the caller's queued rows reach _MAX_CALLER_ROWS."""
         return self.row_count >= _MAX_CALLER_ROWS <= count_rows(self._chunks_by_caller.get(sink, ()))
 
+    def estimate_step_time_s(self) -> float:
+        """Return the mean without the longest step, so that a CPU quota counts and a single stall does not."""
+        return (sum(self.step_times_s) - max(self.step_times_s)) / (len(self.step_times_s) - 1)
+
     def start_step(self, now_ns: int) -> list[Chunk]:
         """Remove and return the oldest rows that exceed the time limit. At least one row remains."""
         callers, self._step_start_ns, self._has_shed = self._chunks_by_caller, now_ns, False
@@ -73,12 +78,16 @@ class RequestQueue:
         else:
             self._step_start_ns = self.step_end_ns
         limit_s = max(_MAX_BURST_TIME_S - (now_ns - self._backlog_start_ns) / 1e9, self.max_standing_time_s)
-        step_count = max(limit_s / max(statistics.median_low(self.step_times_s), 1e-9), 1)
+        step_count = max(limit_s / max(self.estimate_step_time_s(), 1e-9), 1)
         if (excess_count := self.row_count - (max_row_count := int(step_count * self._batch_row_limit))) <= 0:
             return []
         fair_count = max_row_count // len(callers)
         chunks = [chunk for chunks in callers.values() if count_rows(chunks) > fair_count for chunk in chunks]
         chunks.sort(key=_get_chunk_time_ns)
+        if self._is_model_cheap and _get_chunk_time_ns(chunks[0]) == _get_issue_time_ns(
+            chunks[-1][3][-1], chunks[-1][2]
+        ):
+            return []  # One large request. Its client needs longer for a row than this model, so it is late either way.
         remove_rows = _remove_first_rows if chunks[0][0].fallback.decision_types else self._remove_requests
         shed_chunks = [chunk for chunk in remove_rows(chunks, excess_count) if chunk[3]]
         for sink in {chunk[1] for chunk in shed_chunks}:
@@ -102,7 +111,7 @@ class RequestQueue:
             callers[self._interrupted_caller] = callers.pop(self._interrupted_caller)
         self._interrupted_caller = None
         if (model := next(iter(callers.values()))[0][0]) is not self._timed_model:
-            self._timed_model, self._batch_row_limit = model, _MIN_BATCH_ROWS
+            self._timed_model, self._batch_row_limit, self._is_model_cheap = model, _MIN_BATCH_ROWS, False
         batch: list[Chunk] = []
         free_row_count = self._batch_row_limit
         while callers and free_row_count:
@@ -132,6 +141,7 @@ class RequestQueue:
         # The fixed cost dominates a small call, so it can only show that larger batches are fast enough.
         floor = _MIN_BATCH_ROWS if row_count >= _MIN_BATCH_ROWS else self._batch_row_limit
         self._batch_row_limit = max(target_row_count, floor)
+        self._is_model_cheap |= target_row_count == _MAX_BATCH_ROWS
 
     def _remove_caller(self, sink: DecisionSink) -> None:
         del self._chunks_by_caller[sink]

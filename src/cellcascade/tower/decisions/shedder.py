@@ -1,6 +1,6 @@
 """Answers the rows that the tower model has no time for. This module performs no I/O."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable
 from itertools import groupby
 from operator import itemgetter
@@ -88,8 +88,10 @@ class Shedder:
             if part := payload[start : (start := start + count_rows(group) * records.itemsize)]:
                 sink(width, part)
         self._history.add_answers(model, payload, requests)
-        for (decision_type, action), count in Counter(zip(decision_types, actions.tolist(), strict=True)).items():
-            self._metrics[ACTION_KEYS[decision_type][action]] += count
+        for index, count in enumerate(np.bincount(actions * len(ACTION_KEYS) + types).tolist()):
+            if count:
+                action, decision_type = divmod(index, len(ACTION_KEYS))
+                self._metrics[ACTION_KEYS[decision_type][action]] += count
         return len(rows)
 
     def _reject_unanswerable_rows(self, chunk: Chunk) -> None:

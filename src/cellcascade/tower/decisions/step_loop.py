@@ -5,7 +5,6 @@ does all of it on the tick of its schedule. A transfer shares the steps of eithe
 """
 
 import math
-import statistics
 from collections import deque
 from collections.abc import Callable
 from typing import Protocol
@@ -133,7 +132,7 @@ class StepLoop:
         if (call_end_s := now_s + max(queue.step_times_s)) < self.escalator.get_deadline_s():
             return False
         self._link.receive_datagrams()
-        pause_end_s = queue.step_end_ns / 1e9 + _MAX_PAUSE_SHARE * statistics.median_low(queue.step_times_s)
+        pause_end_s = queue.step_end_ns / 1e9 + _MAX_PAUSE_SHARE * queue.estimate_step_time_s()
         return self.escalator.get_deadline_s() <= call_end_s and now_s + TIMER_RESOLUTION_S < pause_end_s
 
     def _handle_timer(self) -> None:

@@ -3,9 +3,9 @@
 import gc
 import io
 import os
+import select
+import signal
 import sys
-
-from cellcascade.errors import InputError
 
 DAEMON_HELP = {
     "tower": "Run one or more towers: answer decisions, escalate, train and follow generations.",
@@ -14,19 +14,33 @@ DAEMON_HELP = {
 }
 
 
+def _pause_periodically(*_: object) -> None:
+    """Use a tenth of a core until `prepare_daemon` has found the serving process, which shares the CPU quota."""
+    select.select([], [], [], 0.009)
+    signal.signal(signal.SIGALRM, _pause_periodically)
+    signal.setitimer(signal.ITIMER_REAL, 0.001)
+
+
 def main() -> None:
     # NumPy, PyTorch and ONNX Runtime read these at import. Thread pools would exhaust a CPU quota in bursts.
     os.environ.setdefault("OMP_NUM_THREADS", "1")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
+    # Typer and Rich would add about 10 MB to each tower, so daemons parse their arguments without them.
+    if is_daemon := sys.argv[1:] and sys.argv[1] in DAEMON_HELP:
+        if {"--take-over", "--detach"} & {*sys.argv}:
+            _pause_periodically()
+        from cellcascade.cli.launch import prepare_daemon
+
+        options, launch = prepare_daemon(sys.argv[1], DAEMON_HELP[sys.argv[1]], sys.argv[2:])
+    from cellcascade.errors import InputError
     from cellcascade.link.rpc import CallError
 
     try:
-        # Typer and Rich would add about 10 MB to each tower, so daemons parse their arguments without them.
-        if sys.argv[1:] and sys.argv[1] in DAEMON_HELP:
+        if is_daemon:
             from cellcascade.cli.daemons import run_daemon
 
-            run_daemon(sys.argv[1], DAEMON_HELP[sys.argv[1]], sys.argv[2:])
+            run_daemon(sys.argv[1], options, launch)
         else:
             if isinstance(sys.stdout, io.TextIOWrapper):  # Users' names and labels may not fit the locale.
                 sys.stdout.reconfigure(errors="backslashreplace")

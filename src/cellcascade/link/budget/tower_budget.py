@@ -1,6 +1,7 @@
 """How the budgets of a tower's link and of its hub's access link are divided."""
 
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from typing import NamedTuple
 
 from cellcascade.config.fleet import Fleet, Hub
@@ -46,6 +47,41 @@ def build_tower_limits(settings: LinkSettings) -> ClassLimits:
         TrafficClass.HANDSHAKE: ClassLimit(0.01, 0.0, 3 * 2 * compute_handshake_bytes(settings)),
         TrafficClass.SYNC: ClassLimit(0.10, 0.12, 2 * settings.mtu_bytes),
     }
+
+
+class BudgetPart(Enum):
+    """The part of a tower's budget that one process uses (journal/handover.md).
+
+    The rates and the capacities of SHARED and BORROWED add up to those of WHOLE.
+    """
+
+    WHOLE = auto()
+    SHARED = auto()
+    """The serving process has lent its transfers and key exchanges to a successor."""
+    BORROWED = auto()
+    """The successor opens its sessions and probes the workers."""
+    DRAINING = auto()
+    """The successor has taken over. Nothing is refilled, and the last rows use what is left."""
+    RESTARTED = auto()
+    """A lower sync rate leaves room for a DRAINING process, and for the late responses to one that has ended."""
+
+
+def select_budget_part(limits: ClassLimits, part: BudgetPart) -> ClassLimits:
+    (escalation, control, handshake, sync), empty = limits.values(), ClassLimit(0.0, 0.0, 0)
+    lent_share, lent_bytes = handshake.rate_share + sync.rate_share, sync.fixed_bytes // 2
+    parts = {
+        BudgetPart.WHOLE: (escalation, control, handshake, sync),
+        BudgetPart.SHARED: (escalation, control, empty, empty),
+        BudgetPart.BORROWED: (
+            ClassLimit(0.35 * lent_share, sync.burst_s, lent_bytes),
+            ClassLimit(0.2 * lent_share, 0.0, lent_bytes),
+            handshake._replace(rate_share=0.45 * lent_share),
+            empty,
+        ),
+        BudgetPart.DRAINING: (sync._replace(rate_share=0.0), empty, empty, empty),
+        BudgetPart.RESTARTED: (escalation, control, handshake, sync._replace(rate_share=sync.rate_share / 2)),
+    }
+    return dict(zip(limits, parts[part], strict=True))
 
 
 class Entitlement(NamedTuple):

@@ -62,7 +62,7 @@ class SessionManager:
         self._credentials = credentials
         self._tls_context = credentials.get_client_context()
         self._scheduler = scheduler
-        self._credit: AccessCredit = AccessCredit(scheduler, home._credit if home else None)
+        self.credit: AccessCredit = AccessCredit(scheduler, home.credit if home else None)
         self._renewal_timer = Timer(self._renew_credit)
         self._is_renewal_scheduled = False
         self._heartbeat_response = GUEST_HEARTBEAT_RESPONSE if home else HEARTBEAT_RESPONSE
@@ -113,7 +113,7 @@ class SessionManager:
     def _check_machines(self, tasks: asyncio.TaskGroup, is_heartbeat_due: bool, now_s: float) -> None:
         if is_heartbeat_due:
             self._update_rate(now_s)
-            self._credit.update_demand()
+            self.credit.update_demand()
             self._paths.check_paths(now_s)
             self._send_due_heartbeats(now_s)
         for machine in self._scheduler.machines.values():
@@ -123,7 +123,7 @@ class SessionManager:
 
     def _request_credit(self) -> None:
         """An idle standby has no lease, so ask for one when it becomes active."""
-        self._credit.adopt_home_demand()
+        self.credit.adopt_home_demand()
         for machine in self._scheduler.list_live_machines():
             self._send_heartbeat(machine, time.monotonic())
 
@@ -131,7 +131,7 @@ class SessionManager:
         """These heartbeats are additional, so they wait for the calls that need control budget."""
         now_s, self._is_renewal_scheduled = time.monotonic(), False
         self._update_rate(now_s)
-        if self._credit.sample_urgency(now_s) and now_s > self._scheduler.control_blocked_s + RENEWAL_INTERVAL_S:
+        if self.credit.sample_urgency(now_s) and now_s > self._scheduler.control_blocked_s + RENEWAL_INTERVAL_S:
             for machine in self._scheduler.machines.values():
                 if machine.is_responsive(now_s) and machine.missed_heartbeat_count < REKEY_MISSED_HEARTBEATS:
                     self._send_heartbeat(machine, now_s)
@@ -153,8 +153,8 @@ class SessionManager:
         if self._home:
             self._home._apply_fleet()
         elif home_hub:
-            self._credit.set_plan(plan_access_link(fleet, home_hub), tower_id)
-        self._scheduler.model.set_budget(self._credit.link_rate)
+            self.credit.set_plan(plan_access_link(fleet, home_hub), tower_id)
+        self._scheduler.model.set_budget(self.credit.link_rate)
         kept_ids = {entry.id for hub in (home_hub, standby_hub) if hub for entry in hub.machines}
         for machine_id in self._known_machines.keys() - kept_ids:
             self._known_machines.pop(machine_id).session = None
@@ -171,7 +171,7 @@ class SessionManager:
         self.request_check()
 
     def _update_rate(self, now_s: float) -> None:
-        if self._credit.update_rate(now_s) and not self._is_renewal_scheduled:
+        if self.credit.update_rate(now_s) and not self._is_renewal_scheduled:
             self._is_renewal_scheduled = True
             self._renewal_timer.set_time(now_s + RENEWAL_INTERVAL_S)
 
@@ -184,7 +184,7 @@ class SessionManager:
         scheduler = self._scheduler
         size_bytes = HEARTBEAT_REQUEST.size + self._heartbeat_response.size + 2 * scheduler.datagram_overhead_bytes
         must_yield = scheduler.must_yield_control(now_s)
-        rate_bytes_per_s = self._credit.link_rate / 10 if must_yield else scheduler.budget.rate_bytes_per_s / 2
+        rate_bytes_per_s = self.credit.link_rate / 10 if must_yield else scheduler.budget.rate_bytes_per_s / 2
         refill_bytes = CONTROL_SHARE * rate_bytes_per_s * HEARTBEAT_INTERVAL_S
         self._heartbeat_allowance_bytes = min(self._heartbeat_allowance_bytes, size_bytes) + refill_bytes
         machines = [machine for machine in scheduler.machines.values() if self._is_heartbeat_due(machine, now_s)]
@@ -200,7 +200,7 @@ class SessionManager:
         """Without credit to renew, heartbeats only track the clock, so they slow down as the session ages."""
         session = machine.session
         is_silent = now_s > machine.answered_s + 2 * HEARTBEAT_INTERVAL_S
-        if session is None or is_silent or self._credit.is_needed(now_s):
+        if session is None or is_silent or self.credit.is_needed(now_s):
             return True
         interval_s = min((now_s - session.created_s) / 4, MAX_CLOCK_SAMPLE_INTERVAL_S)
         return now_s >= session.synchronized_s + interval_s
@@ -214,7 +214,7 @@ class SessionManager:
             machine,
             CALL_CHANNEL,
             TrafficClass.CONTROL,
-            HEARTBEAT_REQUEST.pack(kind, *self._credit.get_demand()),
+            HEARTBEAT_REQUEST.pack(kind, *self.credit.get_demand()),
             self._heartbeat_response.size,
             partial(self._handle_heartbeat, machine, machine.session),
             now_s,
@@ -232,7 +232,7 @@ class SessionManager:
         hub_elapsed_ms, rate, *lease_ms = self._heartbeat_response.unpack(frame)
         machine.heartbeat_round_trip_s = max(exchange.get_round_trip_s(), 0.0)
         lease_s = lease_ms[0] / 1000 if lease_ms else CREDIT_LEASE_S
-        self._credit.leases[machine.machine_id] = Lease(rate, exchange.sent_s, lease_s)
+        self.credit.leases[machine.machine_id] = Lease(rate, exchange.sent_s, lease_s)
         session.synchronize_clock(hub_elapsed_ms / 1000, exchange.sent_s, now_s)
         self._update_rate(now_s)
 

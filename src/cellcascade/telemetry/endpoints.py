@@ -18,7 +18,7 @@ from aiohttp.typedefs import Handler
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
 from cellcascade.telemetry.metrics import CONTENT_TYPE, Sample, format_samples, list_node_samples
-from cellcascade.telemetry.sliced_reader import HttpConnectionState, ReadClock, SlicedReader
+from cellcascade.telemetry.sliced_reader import HttpConnectionState, ReadClock, RefuseRequest, SlicedReader
 
 MAX_REQUEST_BYTES = 1 << 20
 MAX_CONNECTION_COUNT = 1024
@@ -79,6 +79,7 @@ class HttpEndpoints:
         list_extra_samples: Callable[[], Awaitable[list[Sample]]] | None = None,
         get_time_ns: Callable[[], int] = time.monotonic_ns,
         read_clock: ReadClock | None = None,
+        refuse_request: RefuseRequest | None = None,
     ) -> None:
         self._context = context
         self._routes = [
@@ -89,6 +90,7 @@ class HttpEndpoints:
         self._list_extra_samples = list_extra_samples
         self._get_time_ns = get_time_ns
         self._read_clock = read_clock
+        self._refuse_request = refuse_request
         self._last_active_s: dict[web.RequestHandler, float] = {}
         node = context.fleet.get_node(context.node_id)
         self._address = HttpListenerState(node.http_host, node.http_port)
@@ -188,7 +190,7 @@ class HttpEndpoints:
             self._close_idle_connections(time.monotonic())
         self._last_active_s[connection := self._runner.server()] = time.monotonic()
         on_close = partial(self._last_active_s.pop, connection, None)
-        return SlicedReader(connection, on_close, self._get_time_ns, self._read_clock, inherited)
+        return SlicedReader(connection, on_close, self._get_time_ns, self._read_clock, inherited, self._refuse_request)
 
     def _close_idle_connections(self, now_s: float) -> None:
         """Close the connections that have timed out, and leave room for one more."""

@@ -20,6 +20,10 @@ _TCP_COUNTERS = struct.Struct("44xI80xQ16xI")  # Its tcpi_last_data_sent, tcpi_b
 _TCP_CLOSE_WAIT = 8  # In its first byte, tcpi_state.
 
 
+RefuseRequest = Callable[[bytes], bytes | None]
+"""From a whole request to its response, or to None if the application is to handle it."""
+
+
 class ReadClock(Protocol):
     def start(self) -> None: ...
 
@@ -67,7 +71,9 @@ class SlicedReader(asyncio.BufferedProtocol):
         get_time_ns: Callable[[], int],
         read_clock: ReadClock | None,
         inherited: HttpConnectionState | None = None,
+        refuse_request: RefuseRequest | None = None,
     ) -> None:
+        self._refuse_request = refuse_request
         self._inherited = inherited
         self._protocol = protocol
         self._on_close = on_close
@@ -179,6 +185,7 @@ class SlicedReader(asyncio.BufferedProtocol):
         self._watch_start_ns = self._sample_ns if self._transport.is_reading() else math.inf
 
     def _handle_bytes(self, data: bytes) -> None:
+        was_idle = not (self._is_in_request or self._unanswered_count or self._transport.get_write_buffer_size())
         try:
             size_bytes = 0 if self._unhandled else self._time_requests(data)
         except InputError:
@@ -186,7 +193,12 @@ class SlicedReader(asyncio.BufferedProtocol):
             return
         if size_bytes < len(data):
             data, self._unhandled = data[:size_bytes], self._unhandled + data[size_bytes:]
-        if data:
+        is_one_request = was_idle and self._unanswered_count == 1 and not self._is_in_request
+        if is_one_request and self._refuse_request and (response := self._refuse_request(data)):
+            self.start_request()
+            self._transport.write(response)
+            self.finish_request()
+        elif data:
             self._protocol.data_received(data)
 
     def _read_tcp_info(self) -> bytes:

@@ -81,7 +81,13 @@ class Tower:
         self.service = service = DecisionService(context, link, socket_path, trainer.add_outcomes, account)
         telemetry = TowerTelemetry(context, link, trainer.get_scores, account, lambda: trainer.scorer.comparisons)
         routes = InferenceApi(context, service).list_routes()
-        self.endpoints = HttpEndpoints(context, routes, telemetry.list_samples, read_clock=service.arrival_clock)
+        self.endpoints = HttpEndpoints(
+            context,
+            routes,
+            telemetry.list_samples,
+            read_clock=service.arrival_clock,
+            refuse_request=service.http_admission.refuse_request,
+        )
         service.replay.load_baseline = sync.load_baseline
         service.replay.on_earlier_model = trainer.scorer.set_baseline
         trainer.list_requests = service.replay.recent_rows.list_features

@@ -108,6 +108,12 @@ async def address(tower):
     port = support.find_free_port()
     context = support.create_context(support.build_fleet(http_port=port), "tower-0-0")
     routes, read_clock = InferenceApi(tower.context, tower.service).list_routes(), tower.service.arrival_clock
-    endpoints = HttpEndpoints(context, routes, get_time_ns=lambda: tower.now_ns, read_clock=read_clock)
+    endpoints = HttpEndpoints(
+        context,
+        routes,
+        get_time_ns=lambda: tower.now_ns,
+        read_clock=read_clock,
+        refuse_request=tower.service.http_admission.refuse_request,
+    )
     async with support.run_listener(endpoints, port):
         yield f"127.0.0.1:{port}"

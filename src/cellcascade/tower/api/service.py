@@ -26,6 +26,7 @@ from cellcascade.telemetry.actions import ACTION_KEYS
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.api.arrival_clock import ArrivalClock
 from cellcascade.tower.api.client_listener import ClientListener
+from cellcascade.tower.api.http_admission import HttpAdmission
 from cellcascade.tower.api.native_api import NativeApi
 from cellcascade.tower.decisions.decider import MAX_QUEUED_ROWS, Decider
 from cellcascade.tower.decisions.history import DecisionHistory
@@ -55,6 +56,7 @@ class DecisionService:
         self._context = context
         self._on_outcomes = on_outcomes
         self._get_time_ns = get_time_ns
+        self.http_admission = HttpAdmission(context.metrics, get_time_ns)
         self.arrival_clock = clock = ArrivalClock(get_time_ns)
         self._decider = Decider(
             context.metrics, self.replay.recent_rows, self.history, get_time_ns, clock.start, account
@@ -157,9 +159,12 @@ class DecisionService:
         def store_records(width: int, payload: bytes) -> None:
             # Unlike a native client, this caller need not label again, so it gets the larger margin.
             label_age_ns = self._get_time_ns() - issued_ns + DELIVERY_MARGIN_NS
+            was_unanswered = call.return_at_ns == math.inf
             for request_id, is_provisional, record in split_records(width, payload):
                 counted_records[request_id] = record
                 call.add_record(request_id, is_provisional, label_record(record, None, label_age_ns))
+            if was_unanswered and call.return_at_ns < math.inf:
+                self.http_admission.record_answer(len(features), label_age_ns - DELIVERY_MARGIN_NS)
             if call.return_at_ns == -math.inf:
                 finished.set()
 

@@ -1,0 +1,68 @@
+"""Refuses the excess of small HTTP requests, whose handling costs more than any model (journal/tower-overload.md).
+
+The fallback model cannot relieve such an overload, so the refusal precedes the parser.
+"""
+
+import asyncio
+import math
+import re
+from collections import defaultdict
+from collections.abc import Callable
+
+_MAX_SMALL_REQUEST_ROWS = 32
+_LATE_LATENCY_NS, _TARGET_LATENCY_NS = 55_000_000, 30_000_000
+_STATE_DELAY_NS = 200_000_000
+"""The limit starts after all answers have been late for this long, and ends after this long without a refusal."""
+_MIN_REQUEST_LIMIT = 8
+_INFERENCE_REQUEST = re.compile(rb"POST /v2/models/\S+/infer/? HTTP/1\.1\r\n")
+_CLOSE_HEADER = re.compile(rb"\nconnection:[^\n]*close", re.IGNORECASE)
+_BODY = b'{"error":"overloaded: the tower gets more HTTP requests than it can parse; send several rows per request"}'
+_HEAD = f"HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nContent-Length: {len(_BODY)}\r\n\r\n"
+_REFUSAL = _HEAD.encode() + _BODY
+
+
+class HttpAdmission:
+    """Limits the requests that one iteration of the event loop admits. The limit follows their latency."""
+
+    def __init__(self, metrics: defaultdict[str, float], get_time_ns: Callable[[], int]) -> None:
+        self._metrics = metrics
+        self._get_time_ns = get_time_ns
+        self._request_limit = math.inf
+        self._admitted_count = 0
+        """In the current iteration."""
+        self._late_since_ns: int | None = None
+        self._answer_ns = self._limit_end_ns = 0
+
+    def refuse_request(self, data: bytes) -> bytes | None:
+        """Return the response to the complete request `data`, or None to admit it."""
+        if self._request_limit == math.inf or not _INFERENCE_REQUEST.match(data):
+            return None
+        if (now_ns := self._get_time_ns()) > self._limit_end_ns:
+            self._request_limit = math.inf
+        if self._admitted_count < self._request_limit or _CLOSE_HEADER.search(data):
+            if not self._admitted_count:
+                asyncio.get_running_loop().call_soon(self._finish_iteration)
+            self._admitted_count += 1
+            return None
+        self._limit_end_ns = now_ns + _STATE_DELAY_NS
+        self._metrics["client_errors_total:overloaded"] += 1
+        self._metrics["shed_rows_total"] += 1
+        return _REFUSAL
+
+    def record_answer(self, row_count: int, latency_ns: int) -> None:
+        """The tower has its own answer to each row of a request, `latency_ns` after the request arrived."""
+        if row_count > _MAX_SMALL_REQUEST_ROWS:
+            return
+        now_ns, limit = self._get_time_ns(), self._request_limit
+        was_idle = now_ns - latency_ns > self._answer_ns + latency_ns
+        if latency_ns < _LATE_LATENCY_NS:
+            self._late_since_ns = None
+        elif was_idle or self._late_since_ns is None:
+            self._late_since_ns = now_ns
+        elif now_ns > self._late_since_ns + _STATE_DELAY_NS:
+            limit, self._limit_end_ns = min(limit, _MIN_REQUEST_LIMIT), now_ns + _STATE_DELAY_NS
+        limit += 1 / limit if latency_ns < _TARGET_LATENCY_NS else -1 / 4
+        self._request_limit, self._answer_ns = max(limit, _MIN_REQUEST_LIMIT), now_ns
+
+    def _finish_iteration(self) -> None:
+        self._admitted_count = 0

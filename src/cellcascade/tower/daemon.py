@@ -30,6 +30,7 @@ from cellcascade.telemetry.sliced_reader import HttpConnectionState
 from cellcascade.tower.api.connection_state import LateFrames, NativeConnectionState, NativeListenerState
 from cellcascade.tower.api.inference_api import InferenceApi
 from cellcascade.tower.api.service import DecisionService
+from cellcascade.tower.decisions.input_monitor import InputMonitor
 from cellcascade.tower.deltas.sender import DeltaSender
 from cellcascade.tower.deltas.tower_model import TowerModel, create_tower_model
 from cellcascade.tower.deltas.training import TowerTrainer
@@ -94,6 +95,8 @@ class Tower:
         decision_log = DecisionLog(context, service.history)
         responder = QueryResponder(context, link, decision_log)
         telemetry.on_queries = responder.set_queries
+        monitor = InputMonitor(context, link, service.replay.recent_rows, lambda: service.active)
+        telemetry.get_drifted_inputs = lambda: monitor.drifted_inputs
         self._disk_components: list[Component] = [
             sender,
             trainer,
@@ -102,6 +105,7 @@ class Tower:
             responder,
             sync,
             telemetry,
+            monitor,
             SettingsSync(context, link, Router(), settings),
             CertificateMonitor(context, credentials),
         ]

@@ -30,6 +30,7 @@ from cellcascade.telemetry.sliced_reader import HttpConnectionState
 from cellcascade.tower.api.connection_state import LateFrames, NativeConnectionState, NativeListenerState
 from cellcascade.tower.api.inference_api import InferenceApi
 from cellcascade.tower.api.service import DecisionService
+from cellcascade.tower.decisions.input_monitor import InputMonitor
 from cellcascade.tower.deltas.sender import DeltaSender
 from cellcascade.tower.deltas.tower_model import TowerModel, create_tower_model
 from cellcascade.tower.deltas.training import TowerTrainer
@@ -81,13 +82,21 @@ class Tower:
         self.service = service = DecisionService(context, link, socket_path, trainer.add_outcomes, account)
         telemetry = TowerTelemetry(context, link, trainer.get_scores, account, lambda: trainer.scorer.comparisons)
         routes = InferenceApi(context, service).list_routes()
-        self.endpoints = HttpEndpoints(context, routes, telemetry.list_samples, read_clock=service.arrival_clock)
+        self.endpoints = HttpEndpoints(
+            context,
+            routes,
+            telemetry.list_samples,
+            read_clock=service.arrival_clock,
+            refuse_request=service.http_admission.refuse_request,
+        )
         service.replay.load_baseline = sync.load_baseline
         service.replay.on_earlier_model = trainer.scorer.set_baseline
         trainer.list_requests = service.replay.recent_rows.list_features
         decision_log = DecisionLog(context, service.history)
         responder = QueryResponder(context, link, decision_log)
         telemetry.on_queries = responder.set_queries
+        monitor = InputMonitor(context, link, service.replay.recent_rows, lambda: service.active)
+        telemetry.get_drifted_inputs = lambda: monitor.drifted_inputs
         self._disk_components: list[Component] = [
             sender,
             trainer,
@@ -96,6 +105,7 @@ class Tower:
             responder,
             sync,
             telemetry,
+            monitor,
             SettingsSync(context, link, Router(), settings),
             CertificateMonitor(context, credentials),
         ]

@@ -19,10 +19,15 @@ from cellcascade.link.datagram.frames import Demand
 
 ESCALATION_HEADROOM = 2.0
 """A tower reports the escalations that it sent, so one that is limited by its credit doubles it with each report."""
+_HEADROOM_STEPS = 1.0, 1.3, 1.6, ESCALATION_HEADROOM
+_MAX_GUEST_SHARE = 0.95
+"""Of the credit that home towers do not hold. The remainder is for a guest whose first rows come later."""
 SYNC_RESERVE_SHARE = 0.1
 """The part of `AccessPlan.guest_pool_rate` that even transfers leave unleased."""
-_SHIFTED_SHARE = 0.085
-"""Of its entitlement, a home tower takes this much headroom from its own transfers, which leaves it to guests."""
+_SUFFICIENT_SHARE = 0.915
+"""With this share of its entitlement, a home tower escalates at the full rate, because its transfers give way."""
+_DEFICIT_FACTOR = 2.0
+"""A lease gives way to others' escalations by this multiple of its share, because some leases cannot give way."""
 ALLOCATION_INTERVAL_S = 0.25
 MAX_LEASES_PER_TOWER = 32
 
@@ -56,8 +61,12 @@ def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocatio
 
     escalation_rates = np.clip(peak * ESCALATION_HEADROOM / ESCALATION_SHARE, guaranteed, limits)
     entitled_rates = np.array([plan.entitlements.get(tower_id, Entitlement()).rate for tower_id in demands])
-    shifted_rates = np.maximum(peak / ESCALATION_SHARE, escalation_rates - _SHIFTED_SHARE * entitled_rates)
-    rates = raise_rates(guaranteed, np.clip(shifted_rates, guaranteed, escalation_rates), 0.0, 0.0)
+    spare_rates = (1 - _SUFFICIENT_SHARE) * entitled_rates  # Near its limit, a tower keeps them.
+    shifted_rates = np.maximum(_HEADROOM_STEPS[1] * peak / ESCALATION_SHARE, escalation_rates - spare_rates)
+    rates = guaranteed  # Guests get their headroom in steps, so that a busy one has about as much as a quiet one.
+    for headroom in _HEADROOM_STEPS:
+        upper = np.where(is_guest, headroom * peak / ESCALATION_SHARE, shifted_rates)
+        rates = raise_rates(rates, np.clip(upper, guaranteed, escalation_rates), 0.0, 0.0)
     rates = raise_rates(rates, escalation_rates, 0.0, 0.0)
     escalation_credit = zip(demands, (rates - guaranteed).tolist(), strict=True)
     guest_rate = (rates - guaranteed)[is_guest].sum()
@@ -72,8 +81,16 @@ def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocatio
     return Allocation(total_rates, {tower_id: rate for tower_id, rate in escalation_credit if rate})
 
 
+def _compute_spare_rate(plan: AccessPlan) -> float:
+    """Return the rate that the escalations of home towers never need."""
+    entitled_rate = sum(entitlement.rate for entitlement in plan.entitlements.values())
+    return max(sum(plan.guaranteed_rates.values()) + plan.pool_rate - _SUFFICIENT_SHARE * entitled_rate, 0.0)
+
+
 def _equalize_rates(lower: Rates, upper: Rates, offsets: Rates | float, total: float) -> Rates:
     """Return clip(level + `offsets`, `lower`, `upper`) for the highest level at which the sum is within `total`."""
+    if upper.sum() <= total:
+        return upper
     low_level, high_level = 0.0, float((upper - offsets).max())
     for _ in range(24):
         level = (low_level + high_level) / 2
@@ -95,16 +112,25 @@ class CreditAllocator:
         self._leases: dict[str, list[tuple[float, int]]] = {}
         self._committed_rates: dict[str, int] = {}
         self._allocation = Allocation({}, {})
+        self._guest_scale = self._home_scale = 1.0
+        """The share of its allocation that each group can hold beside the unexpired leases of the other."""
         self._allocated_s = -math.inf
 
-    def grant_guest_credit(self, tower_id: str, demand: Demand, now_s: float) -> tuple[int, float]:
-        """Return the credit and its duration for a tower whose standby this hub is, according to the tower.
+    def grant_guest_credit(self, tower_id: str, demand: Demand, now_s: float) -> tuple[int, int]:
+        """Return the credit for GUEST_LEASE_S, and the part of it for CREDIT_LEASE_S, of a self-declared guest.
 
-        If the hub has learned of the tower's move first, the credit includes the guaranteed rate of a home tower.
+        That part comes from the home towers' transfers, so they need not get it back quickly. If the hub has learned of
+        the tower's move first, both include the guaranteed rate of a home tower.
         """
-        lease_s = GUEST_LEASE_S if self.plan.pool_rate else CREDIT_LEASE_S
-        unused_rate = self.plan.guaranteed_rates.get(tower_id, GUEST_RATE_BYTES_PER_S) - GUEST_RATE_BYTES_PER_S
-        return self.grant_credit(tower_id, demand, now_s, lease_s) + int(unused_rate / self._machine_count), lease_s
+        plan, is_failing_over = self.plan, self._is_failing_over(tower_id, demand)
+        rate = lasting_rate = self.grant_credit(tower_id, demand, now_s, GUEST_LEASE_S)
+        if rate and plan.pool_rate:
+            guest_ids = plan.link_rates if is_failing_over else self._allocation.escalation_rates.keys() | {tower_id}
+            guest_count = max(sum(map(plan.is_guest, guest_ids)), 1)
+            lasting_rate = min(rate, int(_compute_spare_rate(plan) / guest_count / self._machine_count))
+            self._leases[tower_id].append((now_s + CREDIT_LEASE_S, lasting_rate))
+        unused_rate = plan.guaranteed_rates.get(tower_id, GUEST_RATE_BYTES_PER_S) - GUEST_RATE_BYTES_PER_S
+        return rate + (share := int(unused_rate / self._machine_count)), lasting_rate + share
 
     def grant_credit(self, tower_id: str, demand: Demand, now_s: float, lease_s: float = CREDIT_LEASE_S) -> int:
         """Return the bytes per second that `tower_id` may add to its guaranteed rate for `lease_s`."""
@@ -112,9 +138,7 @@ class CreditAllocator:
             return 0
         if not self.plan.pool_rate:
             return int(self.plan.link_rates[tower_id])
-        _, previous = self._demands.get(tower_id, (0.0, Demand(0, 0, False)))
-        has_jumped = demand.peak_escalation_bytes_per_s > 4 * previous.peak_escalation_bytes_per_s
-        if is_failing_over := has_jumped and self.plan.is_guest(tower_id):
+        if is_failing_over := self._is_failing_over(tower_id, demand):
             self._allocated_s = -math.inf  # A guest that fails over cannot wait for its next report.
         self._demands[tower_id] = (now_s + CREDIT_LEASE_S, demand)
         if now_s < self._first_grant_s:
@@ -125,14 +149,20 @@ class CreditAllocator:
         free_rate = self.plan.pool_rate / self._machine_count - sum(self._committed_rates.values())
         target_rate = self._allocation.total_rates.get(tower_id, 0.0) / self._machine_count
         escalation_rate = self._allocation.escalation_rates.get(tower_id, 0.0) / self._machine_count
+        if self.plan.is_guest(tower_id):
+            target_rate *= self._guest_scale
+        else:
+            escalation_rate = max(self._home_scale * escalation_rate, min(escalation_rate, committed_rate))
         if is_failing_over:  # The other towers of its hub are about to ask too.
             guest_rates = [self._committed_rates.get(key, 0) for key in self.plan.link_rates if self.plan.is_guest(key)]
             free_rate = min(free_rate, (free_rate + sum(guest_rates)) / len(guest_rates))
         available_rate = committed_rate + free_rate
         # Without this limit, towers that sync once per lease would renew the whole pool and starve escalations.
-        priority_limit = max(escalation_rate, available_rate - self._compute_escalation_deficit(tower_id))
-        if self.plan.is_guest(tower_id):
-            available_rate -= self._compute_escalation_deficit(tower_id, includes_guests=False)
+        if (spare_rate := free_rate - self._compute_escalation_deficit(tower_id)) < 0:
+            spare_rate *= min(_DEFICIT_FACTOR * committed_rate / max(sum(self._committed_rates.values()), 1), 1)
+        priority_limit = max(escalation_rate, committed_rate + spare_rate)
+        if self.plan.is_guest(tower_id):  # Its target already leaves room for home towers, so it may always renew that.
+            available_rate -= min(self._compute_escalation_deficit(tower_id, includes_guests=False), max(free_rate, 0))
         rate = max(0, int(min(target_rate, available_rate, priority_limit)))
         leases = self._leases.setdefault(tower_id, [])
         if len(leases) >= MAX_LEASES_PER_TOWER:
@@ -140,6 +170,11 @@ class CreditAllocator:
         leases.append((now_s + lease_s, rate))
         self._committed_rates[tower_id] = max(committed_rate, rate)
         return rate
+
+    def _is_failing_over(self, tower_id: str, demand: Demand) -> bool:
+        _, previous = self._demands.get(tower_id, (0.0, Demand(0, 0, False)))
+        has_jumped = demand.peak_escalation_bytes_per_s > 4 * previous.peak_escalation_bytes_per_s
+        return has_jumped and self.plan.is_guest(tower_id)
 
     def _compute_escalation_deficit(self, excluded_id: str, includes_guests: bool = True) -> float:
         """Return the rate that towers other than `excluded_id` need for escalations and do not hold yet."""
@@ -160,4 +195,14 @@ class CreditAllocator:
             if expiry_s > now_s and tower_id in self.plan.link_rates
         }
         self._allocation = allocate_rates(self.plan, {tower_id: entry[1] for tower_id, entry in self._demands.items()})
-        self._allocated_s = now_s
+        self._allocated_s, pool_rate = now_s, self.plan.pool_rate
+        home_held, guest_held = (self._machine_count * rate for rate in self._sum_groups(self._committed_rates))
+        home_target = self._sum_groups(self._allocation.escalation_rates)[0]
+        guest_target = self._sum_groups(self._allocation.total_rates)[1]
+        self._home_scale = min((pool_rate - guest_held) / max(home_target, 1), 1) if guest_held else 1
+        self._guest_scale = min(_MAX_GUEST_SHARE * (pool_rate - home_held) / max(guest_target, 1), 1)
+
+    def _sum_groups(self, rates: Mapping[str, float]) -> tuple[float, float]:
+        """Return the sum of `rates` over the home towers, and over the guests."""
+        guest_rate = sum(rate for tower_id, rate in rates.items() if self.plan.is_guest(tower_id))
+        return sum(rates.values()) - guest_rate, guest_rate

@@ -8,6 +8,7 @@ from cellcascade.link.budget.credit import ESCALATION_HEADROOM
 from cellcascade.link.budget.tower_budget import (
     CREDIT_LEASE_S,
     ESCALATION_SHARE,
+    GUEST_LEASE_S,
     AccessPlan,
     BudgetPart,
     Entitlement,
@@ -25,10 +26,11 @@ _DEMAND_JUMP_FACTOR = 1.5
 
 
 class Lease(NamedTuple):
-    rate: int
     start_s: float
     """When the heartbeat was sent. The hub counts from a later instant."""
-    duration_s: float
+    rate: int
+    lasting_rate: int
+    """The part of `rate` that is valid for CREDIT_LEASE_S. A guest has the remainder for GUEST_LEASE_S."""
 
 
 class AccessCredit:
@@ -96,22 +98,25 @@ class AccessCredit:
         """
         scheduler, rate, needs_renewal = self._scheduler, self._guaranteed_rate, False
         for lease in filter(None, map(self.leases.get, scheduler.machines)):
-            is_short = lease.duration_s < CREDIT_LEASE_S
-            if lease.start_s + lease.duration_s > now_s + (RENEWAL_INTERVAL_S if is_short else HEARTBEAT_INTERVAL_S):
-                rate += lease.rate
-            needs_renewal |= is_short and (rate > self._guaranteed_rate or scheduler.is_active(now_s))
+            if lease.rate > lease.lasting_rate and lease.start_s + GUEST_LEASE_S > now_s + RENEWAL_INTERVAL_S:
+                rate, needs_renewal = rate + lease.rate, True
+            elif lease.start_s + CREDIT_LEASE_S > now_s + HEARTBEAT_INTERVAL_S:
+                rate += lease.lasting_rate
         self._access_rate = rate
+        needs_renewal |= bool(self._home) and ESCALATION_SHARE * min(rate, self.link_rate) < self.peak_demand
         if self._standby and self._standby._scheduler.machines and not scheduler.is_hub_reachable(now_s):
             rate = max(rate, self._standby._access_rate)
         rate, entitlement = min(self.link_rate, rate), self._entitlement
-        limits, nominal_rate = compute_class_limits(scheduler.settings, rate, entitlement)
-        is_lending = round(nominal_rate) < round(entitlement.rate)
+        if self._home and not scheduler.sync_call_count:  # A guest's escalations may use the idle share of transfers.
+            entitlement = Entitlement(self.link_rate)
+        limits, nominal_rate = compute_class_limits(scheduler.settings, rate, Entitlement(entitlement.rate))
+        is_lending = round(nominal_rate) < round(self._entitlement.rate)
         # A window may have begun with the burst, so the tower pays for it until a full bucket has given it back.
         self._has_burst = is_lending or (
             self._has_burst and not scheduler.budget.is_full(TrafficClass.ESCALATION, now_s)
         )
-        if entitlement.burst_bytes and not self._has_burst:
-            limits, nominal_rate = compute_class_limits(scheduler.settings, rate, Entitlement(entitlement.rate))
+        if self._has_burst:
+            limits, nominal_rate = compute_class_limits(scheduler.settings, rate, entitlement)
         if self.budget_part in (BudgetPart.SHARED, BudgetPart.BORROWED, BudgetPart.DRAINING):
             # Both processes need the same shares, and either may have begun a window with the burst.
             paid_rate = rate - entitlement.burst_bytes / BUDGET_WINDOW_S

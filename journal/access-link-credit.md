@@ -92,6 +92,9 @@ beside 20 home towers on 40 Mbps of mixed backhaul, all at 162 rows/s with burst
 | Targets are scaled to what the home towers' unexpired leases leave. Before, the last guest to ask bore the whole difference | 27, 22, 21 |
 | A guest without a transfer gives that share to its escalations | 0, 13, 0 |
 
+The same run showed a rollback of 134 bytes that took a quiet guest 11 s. Its credit followed its escalations, so polls, reports and heartbeats shared 3 to 4 kB/s.
+Three calls took it 2 to 6 s in virtual time, and 0.1 s with a further 6 kB/s that control traffic gets first.
+
 A pool of 34% also gave 0, but cost saturated home towers 3% with a machine down.
 
 Wrong turns:

@@ -39,4 +39,5 @@ A running hub is still drained although towers keep their deltas, because towers
 
 One `rehome-tower` takes 2.7 s in a fleet of 9,000, so 150 took about seven minutes. I expected to need an editor that avoids parsing the
 whole file with tomlkit. One parse for all changes was enough: it takes 1.7 s, and signing a version 1.2 s. The rest is waiting for polls,
-trials and reports, twice. [fleet-changes.md](../docs/fleet-changes.md#how-a-move-works) has the figures.
+trials and reports. The command first waited for the second version too, and took 33 to 35 s. That version only drops the towers from their former hubs, and
+nothing reverts it, so the command now exits once the core has stored it. [fleet-changes.md](../docs/fleet-changes.md#how-a-move-works) has the figures.

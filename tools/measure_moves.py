@@ -7,6 +7,7 @@ The core, the four hubs that take part and six of the towers are daemons. The ot
 
 import sys
 import time
+from functools import partial
 from pathlib import Path
 
 from cellcascade.config.fleet import load_fleet
@@ -16,6 +17,10 @@ from tests.waiting import block_until
 TOWER_IDS_BY_HUB = {f"hub-{hub}": [f"t-{hub}-{index}" for index in range(150)] for hub in range(60)}
 RUNNING_TOWER_IDS = TOWER_IDS_BY_HUB["hub-0"][:6]
 RUNNING_MACHINE_IDS = [f"hub-{hub}-{name}" for hub in range(4) for name in "abc"]
+
+
+def has_confirmed_version(fleet: LocalFleet, version: int) -> bool:
+    return all(fleet.read_events("settings_confirmed", key)[-1]["version"] == version for key in RUNNING_TOWER_IDS)
 
 
 def main(directory: Path) -> None:
@@ -43,6 +48,7 @@ def main(directory: Path) -> None:
                 f"{result['confirmed_count']} nodes confirmed",
                 flush=True,
             )
+            block_until(partial(has_confirmed_version, fleet, result["version"] + 1), 120)
 
 
 if __name__ == "__main__":

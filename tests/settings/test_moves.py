@@ -87,6 +87,7 @@ async def test_the_former_standby_records_and_forwards_a_change_while_the_home_h
         await stop_nodes(fleet, (*EAST_IDS, "fixed"))
         await fleet.push(lambda deployment: deployment.change_towers(dict.fromkeys(TOWER_IDS, settings)))
         assert get_placement(fleet, "mobile", "mobile") == expected_placement
+        await wait_until(lambda: fleet.contexts["west-a"].settings_version == 2, 60)
         former_towers = fleet.contexts["west-a"].fleet.towers_by_id
         assert "mobile" not in former_towers and former_towers["fixed"].rehome_count > 0
 

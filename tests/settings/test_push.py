@@ -50,9 +50,11 @@ async def test_settings_moves_and_renewals_reach_every_node_and_survive_a_restar
         result = await fleet.push(change)
         assert (result.confirmed_count, result.disconnected_ids) == (10, ["fixed"])
         assert fleet.contexts["mobile"].fleet.get_hub("mobile").id == "west"
-        assert [tower.id for tower in fleet.contexts["east-a"].fleet.towers_by_hub_id["east"]] == ["fixed"]
         fleet.start_node("fixed")
-        await wait_until(lambda: fleet.contexts["fixed"].settings_version == result.version)
+        await wait_until(
+            lambda: all(item.settings_version == result.version + 1 for item in fleet.contexts.values()), 60
+        )
+        assert [tower.id for tower in fleet.contexts["east-a"].fleet.towers_by_hub_id["east"]] == ["fixed"]
         for node_id in list(fleet.contexts):
             await fleet.stop_node(node_id)
             fleet.start_node(node_id)

@@ -122,10 +122,13 @@ class Push:
             )
         has_finished_moves = state.remove_moves(self._list_confirmed_ids())
         is_rotating = (force or not state.key_step_pending_ids) and deployment.activate_new_keys()
-        if has_finished_moves or is_rotating:
+        if is_rotating:
             lost_ids = await self._distribute_fleet(deployment.fleet, deployment.fleet)
         await self._confirm_revocations()
-        return self._summarize(() if force else lost_ids)
+        result = self._summarize(() if force else lost_ids)
+        if has_finished_moves and not is_rotating:  # This version only drops the towers from their former hubs.
+            await self._send_fleet(deployment.fleet)
+        return result
 
     async def retire_hub(self, hub_id: str, target_ids: Sequence[str], is_destroyed: bool, force: bool) -> PushResult:
         """Move the towers of `hub_id`, and remove it. A second call continues after an error or an interruption."""

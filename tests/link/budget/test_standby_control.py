@@ -75,3 +75,24 @@ def test_large_control_call_to_a_silent_hub_times_out_although_polls_hold_its_re
         tower.main_process.spawn_task(send_report())
         fleet.run_until(10.5)
         assert len(errors) == 1
+
+
+@pytest.mark.parametrize("rows_per_s", [2, 25])
+def test_quiet_guest_has_the_credit_to_fetch_a_release_beside_its_polls_and_reports(rows_per_s):
+    links = {"hub_access_budget_mbps": 2.5, "tunnel_overhead_bytes": 60}
+    faults, durations_s = [describe_fault("kill", "hub-0-*", 3, 99)], []
+    with create_two_hubs(45, (rows_per_s, 8), (2, 2), faults, fleet={"links": links}) as fleet:
+        tower = fleet.towers["tower-0-0"]
+
+        async def repeat_call(request, interval_s):
+            while True:
+                await asyncio.sleep(interval_s)
+                start_s = asyncio.get_running_loop().time()
+                await tower.link.call_method("hub-1-a", CONTROL_CALL, request, 20)
+                durations_s.append(asyncio.get_running_loop().time() - start_s)
+
+        fleet.run_until(5)
+        for request, interval_s in (((bytes(150), 150), 1), ((bytes(900), 0), 2), ((b"", 3000), 3)):
+            tower.main_process.spawn_task(repeat_call(request, interval_s))
+        fleet.run_until(45)
+    assert len(durations_s) > 60 and max(durations_s) < 0.5

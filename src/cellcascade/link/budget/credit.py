@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from cellcascade.link.budget.tower_budget import (
     CREDIT_LEASE_S,
     ESCALATION_SHARE,
+    GUEST_CONTROL_BYTES_PER_S,
     GUEST_LEASE_S,
     GUEST_RATE_BYTES_PER_S,
     AccessPlan,
@@ -59,13 +60,14 @@ def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocatio
             return _equalize_rates(lower, upper, offsets, min(total - reserved_rate, max_total))
         return lower
 
-    escalation_rates = np.clip(peak * ESCALATION_HEADROOM / ESCALATION_SHARE, guaranteed, limits)
+    control_rates = np.where(is_guest & (peak > 0), GUEST_CONTROL_BYTES_PER_S, 0)
+    escalation_rates = np.clip(peak * ESCALATION_HEADROOM / ESCALATION_SHARE + control_rates, guaranteed, limits)
     entitled_rates = np.array([plan.entitlements.get(tower_id, Entitlement()).rate for tower_id in demands])
     spare_rates = (1 - _SUFFICIENT_SHARE) * entitled_rates  # Near its limit, a tower keeps them.
     shifted_rates = np.maximum(_HEADROOM_STEPS[1] * peak / ESCALATION_SHARE, escalation_rates - spare_rates)
     rates = guaranteed  # Guests get their headroom in steps, so that a busy one has about as much as a quiet one.
     for headroom in _HEADROOM_STEPS:
-        upper = np.where(is_guest, headroom * peak / ESCALATION_SHARE, shifted_rates)
+        upper = np.where(is_guest, headroom * peak / ESCALATION_SHARE + control_rates, shifted_rates)
         rates = raise_rates(rates, np.clip(upper, guaranteed, escalation_rates), 0.0, 0.0)
     rates = raise_rates(rates, escalation_rates, 0.0, 0.0)
     escalation_credit = zip(demands, (rates - guaranteed).tolist(), strict=True)

@@ -25,6 +25,8 @@ LENDING_BURST_S = 1.4
 """A home tower's further burst, as time at the rate that it lends. It lasts until the guests' leases have ended."""
 GUEST_RATE_BYTES_PER_S = 3000
 """What a tower may exchange with its standby hub without credit: heartbeats, probes, polls and reports."""
+GUEST_CONTROL_BYTES_PER_S = 6000
+"""What an active guest gets besides the credit for its rows. Its standby then carries all of its control traffic."""
 MIN_TOWER_RATE_BYTES_PER_S = 5000
 CREDIT_LEASE_S, GUEST_LEASE_S = 3.5, 1.1
 IPV6_TCP_HEADER_BYTES = 72
@@ -89,6 +91,8 @@ class Entitlement(NamedTuple):
 
     rate: float = 0.0
     burst_bytes: int = 0
+    control_rate: float = 0.0
+    """Control traffic takes this much from escalations, if its share is less."""
 
 
 def compute_class_limits(settings: LinkSettings, rate: float, entitlement: Entitlement) -> tuple[ClassLimits, float]:
@@ -102,13 +106,10 @@ def compute_class_limits(settings: LinkSettings, rate: float, entitlement: Entit
     escalation, control, handshake, sync = [limit.rate_share * rate for limit in limits.values()]
     spare_rate = sync + max(control + handshake - MIN_TOWER_RATE_BYTES_PER_S, 0.0)
     shifted_rate = min(max(ESCALATION_SHARE * entitlement.rate - escalation, 0.0), spare_rate)
-    rates = [
-        escalation + shifted_rate,
-        control - max(shifted_rate - sync, 0.0),
-        handshake,
-        max(sync - shifted_rate, 0.0),
-    ]
-    nominal_rate = rate + shifted_rate / ESCALATION_SHARE
+    control -= max(shifted_rate - sync, 0.0)
+    escalation += shifted_rate - max(entitlement.control_rate - control, 0.0)
+    rates = escalation, max(control, entitlement.control_rate), handshake, max(sync - shifted_rate, 0.0)
+    nominal_rate = escalation / ESCALATION_SHARE
     for (traffic_class, limit), class_rate in zip(limits.items(), rates, strict=True):
         burst_bytes = entitlement.burst_bytes if traffic_class is TrafficClass.ESCALATION else 0
         limits[traffic_class] = ClassLimit(

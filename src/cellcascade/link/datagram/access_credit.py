@@ -8,6 +8,7 @@ from cellcascade.link.budget.credit import ESCALATION_HEADROOM
 from cellcascade.link.budget.tower_budget import (
     CREDIT_LEASE_S,
     ESCALATION_SHARE,
+    GUEST_CONTROL_BYTES_PER_S,
     GUEST_LEASE_S,
     AccessPlan,
     BudgetPart,
@@ -57,8 +58,10 @@ class AccessCredit:
         if self._standby:
             self._standby.link_rate = self.link_rate
 
-    def get_demand(self) -> Demand:
-        return Demand(int(self.mean_demand), int(self.peak_demand), self._scheduler.sync_call_count > 0)
+    def get_demand(self, now_s: float) -> Demand:
+        """A guest that needs credit reports a positive peak, which gives it the credit for its control traffic."""
+        peak_demand = max(int(self.peak_demand), 1 if self._home and self.is_needed(now_s) else 0)
+        return Demand(int(self.mean_demand), peak_demand, self._scheduler.sync_call_count > 0)
 
     def is_needed(self, now_s: float) -> bool:
         if self._home:
@@ -107,9 +110,10 @@ class AccessCredit:
         if self._standby and self._standby._scheduler.machines and not scheduler.is_hub_reachable(now_s):
             rate = max(rate, self._standby._access_rate)
         rate, entitlement = min(self.link_rate, rate), self._entitlement
-        if self._home and not scheduler.sync_call_count:  # A guest's escalations may use the idle share of transfers.
-            entitlement = Entitlement(self.link_rate)
-        limits, nominal_rate = compute_class_limits(scheduler.settings, rate, Entitlement(entitlement.rate))
+        if self._home:  # A guest's escalations may use the idle share of transfers.
+            entitled_rate = 0.0 if scheduler.sync_call_count else self.link_rate
+            entitlement = Entitlement(entitled_rate, control_rate=min(GUEST_CONTROL_BYTES_PER_S, rate / 3))
+        limits, nominal_rate = compute_class_limits(scheduler.settings, rate, entitlement._replace(burst_bytes=0))
         is_lending = round(nominal_rate) < round(self._entitlement.rate)
         # A window may have begun with the burst, so the tower pays for it until a full bucket has given it back.
         self._has_burst = is_lending or (

@@ -130,7 +130,7 @@ class SessionManager:
         """These heartbeats are additional, so they wait for the calls that need control budget."""
         now_s, self._is_renewal_scheduled = time.monotonic(), False
         self._update_rate(now_s)
-        if self.credit.sample_urgency(now_s) and now_s > self._scheduler.control_blocked_s + RENEWAL_INTERVAL_S:
+        if self.credit.sample_urgency(now_s) and now_s > self._scheduler.control_blocked_s + HEARTBEAT_INTERVAL_S:
             for machine in self._scheduler.machines.values():
                 is_due = now_s > machine.heartbeat_sent_s + RENEWAL_INTERVAL_S / 2
                 if is_due and machine.is_responsive(now_s) and machine.missed_heartbeat_count < REKEY_MISSED_HEARTBEATS:
@@ -214,7 +214,7 @@ class SessionManager:
             machine,
             CALL_CHANNEL,
             TrafficClass.CONTROL,
-            HEARTBEAT_REQUEST.pack(kind, *self.credit.get_demand()),
+            HEARTBEAT_REQUEST.pack(kind, *self.credit.get_demand(now_s)),
             self._heartbeat_response.size,
             partial(self._handle_heartbeat, machine, machine.session),
             now_s,

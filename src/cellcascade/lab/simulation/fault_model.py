@@ -41,6 +41,8 @@ class FaultModel:
         self._damaged_nodes: set[VirtualNode] = set()
         self._destroyed_nodes: set[VirtualNode] = set()
         """The machines of a destroyed site whose replacements have yet to recover and load a generation."""
+        self._restored_nodes: set[VirtualNode] = set()
+        """The machines of the last site that has booted from old images."""
         self._awaited_events: defaultdict[VirtualNode, set[str]] = defaultdict(set)
         """What each hub machine has yet to log since it lost files."""
         self._hub_count = len(plan.fleet.hubs)
@@ -128,7 +130,7 @@ class FaultModel:
     def admit_damage(self, node: VirtualNode) -> bool:
         """Return whether the fault model permits `node` to lose files now. If so, it counts as damaged."""
         if node.identity.role is Role.CORE:
-            sources = set(self.list_nodes(Role.HUB)) - self._destroyed_nodes
+            sources = set(self.list_nodes(Role.HUB)) - (self._destroyed_nodes - self._restored_nodes)
             if sources & self._damaged_nodes or (self._destroyed_nodes and not self._has_redundant_hubs()):
                 return False
             self._is_core_incomplete = True
@@ -158,6 +160,14 @@ class FaultModel:
             self._awaited_events[node].update(HUB_RECOVERY_EVENTS, ["generation_loaded"])
             self._old_disks.pop(node, None)
             self.emit_event("machine_destroyed", node)
+        return True
+
+    def admit_hub_restore(self, hub: Hub) -> bool:
+        """Like `admit_destruction`. Old images cannot tell that they lack records, so the core must keep its own."""
+        machines = self.list_machines([hub])
+        if self._is_core_incomplete or self._damaged_nodes & set(machines) or not self.admit_destruction(hub):
+            return False
+        self._restored_nodes = set(machines)
         return True
 
     def replace_files(self, node: VirtualNode) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from cellcascade.config.fleet import Hub, Role, Tower
+from cellcascade.generation.messages import ACTIVATION_QUORUM
 from cellcascade.generation.quorum import has_write_quorum
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.fault_model import FaultModel
@@ -20,6 +21,42 @@ async def rehome_tower(model: FaultModel, node: VirtualNode) -> None:
     await _distribute_fleet(model)
     with model.power_off([model.network.nodes[tower.id]] * model.random.randint(0, 1)):
         await asyncio.sleep(model.plan.poll_interval_s)
+
+
+async def restore_tower_after_move(model: FaultModel, node: VirtualNode) -> None:
+    """A tower moves once one former hub has recorded that. It then boots from an image with its former fleet file.
+
+    The other machines of its former hubs miss the push, and may lose the core.
+    """
+    network, random, nodes = model.network, model.random, model.list_nodes()
+    fleet, entry = network.fleet, random.choice(network.fleet.towers)
+    if len(fleet.hubs) == 1 or any(other.pinned_fleet or other.context.fleet is not fleet for other in nodes):
+        return
+    tower, hubs = network.nodes[entry.id], [*filter(None, (fleet.get_hub(entry.id), fleet.get_standby_hub(entry.id)))]
+    recorders = random.sample(model.list_machines([random.choice(hubs)]), ACTIVATION_QUORUM)
+    outdated = [machine for machine in model.list_machines(hubs) if machine not in recorders]
+    image, new_hubs = dict(tower.disk.files), [hub for hub in fleet.hubs if hub not in hubs]
+    try:
+        for other in (tower, *outdated):
+            other.pinned_fleet = fleet
+        _move_towers(model, [entry], new_hubs or hubs[1:])
+        await _distribute_fleet(model)
+        while not all(machine.process.is_alive for machine in recorders):
+            await asyncio.sleep(model.plan.poll_interval_s)
+        with model.block_traffic(outdated, model.list_nodes(Role.CORE) * random.randint(0, 1)):
+            tower.pinned_fleet = None
+            tower.reload_fleet()
+            await asyncio.gather(model.operator.run_random_command(), model.wait_periods(1, 3))
+            with model.power_off([tower]):
+                model.admit_damage(tower)
+                tower.pinned_fleet = fleet
+                tower.disk.restore_files(image)
+                tower.watermark.restore_files({})
+            await model.wait_periods(0.5, 2)
+    finally:
+        for other in (tower, *outdated):
+            other.pinned_fleet = None
+            other.reload_fleet()
 
 
 async def add_hub(model: FaultModel, node: VirtualNode) -> None:

@@ -74,6 +74,8 @@ class VirtualNode(Transport):
         share = network.persistent_watermark_share
         self.has_persistent_watermark = share > 0 and network.loop.random.random() < share
         self.archive = VirtualDisk()
+        self.pinned_fleet: Fleet | None = None
+        """An earlier fleet file, which the node keeps across restarts while no push reaches it."""
         self.clock_error_s = 0.0
         self.boot_count = 0
         self.open_handler_count = 0
@@ -162,7 +164,7 @@ class VirtualNode(Transport):
 
     def _select_fleet(self) -> Fleet:
         """A removed hub machine keeps its last fleet file."""
-        fleet = self.network.fleet
+        fleet = self.pinned_fleet or self.network.fleet
         is_removed = self.identity.role is Role.HUB and self.identity.node_id not in fleet.machines_by_id
         return self.context.fleet if is_removed else fleet
 

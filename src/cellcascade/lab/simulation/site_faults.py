@@ -136,6 +136,20 @@ async def destroy_hub_site(model: FaultModel, node: VirtualNode) -> None:
             machine.install_replacement()
 
 
+async def restore_hub_images(model: FaultModel, node: VirtualNode) -> None:
+    """All machines of a hub boot from images of one earlier instant. The operator empties their watermarks."""
+    hub = model.random.choice(model.network.fleet.hubs)
+    images = {machine: dict(machine.disk.files) for machine in model.list_machines([hub])}
+    await _run_commands_for_periods(model, model.random.uniform(0.5, 4))
+    with model.power_off(images):
+        if hub in model.network.fleet.hubs and model.admit_hub_restore(hub):
+            for machine, files in images.items():
+                machine.power_off()
+                machine.disk.restore_files(files)
+                machine.watermark.restore_files({})
+        await model.wait_periods(0, 1)
+
+
 def _split_hubs(model: FaultModel) -> tuple[list[Hub], list[Hub]]:
     """Return one or more random hubs, up to a write quorum, and the others."""
     hubs = model.random.sample(model.network.fleet.hubs, len(model.network.fleet.hubs))

@@ -40,6 +40,7 @@ A rebuilt hub used to ask for the generation with the lineage's number, although
 
 The first rule looked for an empty table, and so missed three old disks. A power loss of the whole hub looks the same, so it also starts a wait. So does a new hub.
 The wait ends once each tower has reported, and costs only space: 37 bytes of ledger for each boot of a tower.
+At first, a machine that replaced an unreadable table from its peers began with no wait, and ended theirs too (seed 50134 at `1f9458b0`).
 
 ## The seeds, at `4f8e87c3`
 

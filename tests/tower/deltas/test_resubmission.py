@@ -210,6 +210,16 @@ async def test_delta_of_a_tower_that_returns_after_the_retention_period_of_its_r
 
 
 @run_on_two_hubs
+async def test_machine_with_an_unreadable_verdict_table_does_not_end_the_wait_for_a_tower(core):
+    set_fleet(core, deltas=DeltaSettings(verdict_retention_generations=4))
+    await advance_head(core, 1)
+    core.nodes["m0"].disk.unreadable_names.add("verdicts")
+    core.nodes["m0"].restart()
+    await advance_head(core, 7)
+    assert core.list_events("verdicts_unreadable") and core.get_snapshot().ledger.get_horizon("hub") == 0
+
+
+@run_on_two_hubs
 async def test_absent_tower_does_not_hold_the_horizon_of_a_hub_that_loses_one_disk_at_a_time(core):
     set_fleet(core, deltas=DeltaSettings(verdict_retention_generations=4))
     for tower_id in ("t0", "t1"):

@@ -27,7 +27,7 @@ COPY_DIRECTORY = "deltas"
 
 class DeltaStore:
     def __init__(self, context: NodeContext) -> None:
-        self.verdicts = VerdictTable()
+        self.verdicts = VerdictTable(first_head=MAX_GENERATION)
         self.copies: dict[DeltaId, BlobRef] = {}
         """The durable copies, least recently verified first."""
         self.copies_revision = 0

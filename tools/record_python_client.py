@@ -4,9 +4,9 @@ import time
 
 import numpy as np
 from record_http import OTHER_ERROR, create_parser, record_calls
-from workload import NOT_READY, REDUCED_PRECISION
+from workload import FALLBACK_MODEL, NOT_READY, OVERLOADED, REDUCED_PRECISION
 
-from cellcascade.client import InputError, NotReadyError, TowerClient, TowerError
+from cellcascade.client import InputError, NotReadyError, OverloadedError, TowerClient, TowerError
 
 
 def main() -> None:
@@ -18,14 +18,17 @@ def main() -> None:
         try:
             decisions = client.request_decisions(rows["type"], rows["features"], issued_ns)
         except (InputError, TowerError) as error:
-            received["error"] = NOT_READY if isinstance(error, NotReadyError) else OTHER_ERROR
+            received["error"] = {NotReadyError: NOT_READY, OverloadedError: OVERLOADED}.get(type(error), OTHER_ERROR)
             return
         finally:
             received["received_ns"] = time.monotonic_ns()
         for field in ("generation", "source", "reason", "action", "probabilities"):
             received[field] = [getattr(decision, field) for decision in decisions]
         received["confidence"] = [decision.tower_confidence for decision in decisions]
-        received["flags"] = [decision.is_reduced_precision * REDUCED_PRECISION for decision in decisions]
+        received["flags"] = [
+            item.is_reduced_precision * REDUCED_PRECISION + item.is_fallback_model * FALLBACK_MODEL
+            for item in decisions
+        ]
 
     record_calls(options, "python", request_rows)
 

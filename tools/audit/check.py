@@ -12,7 +12,7 @@ import check_fleet
 import check_operations
 import numpy as np
 from history import History
-from workload import CLIENTS, REDUCED_PRECISION, mask_client
+from workload import CLIENTS, FALLBACK_MODEL, REDUCED_PRECISION, mask_client
 
 CHECKS = {
     "one_decision": [check_decisions.check_responses],
@@ -49,6 +49,7 @@ def print_figures(history: History) -> None:
     print("requests:", sum(len(tower.sent) for tower in history.towers.values()))
     print("responses by client:", {client: int(mask_client(rows, client).sum()) for client in CLIENTS})
     print("responses with reduced precision:", np.count_nonzero(rows["flags"] & REDUCED_PRECISION))
+    print("responses of the fallback model:", np.count_nonzero(rows["flags"] & FALLBACK_MODEL))
     for field in ("error", "source", "reason"):
         print(f"responses by {field} code:", dict(enumerate(np.bincount(rows[field]).tolist())))
     print("generations:", dict(Counter(generation.kind for generation in history.generations.values())))

@@ -3,14 +3,17 @@
 from collections.abc import Iterator
 
 import numpy as np
+from generations import compute_fallback_answers
 from history import STOP_KINDS, History
 from workload import (
     CLASS_COUNT,
     CLIENTS,
     ESCALATED,
     FALLBACK,
+    FALLBACK_MODEL,
     LOCAL,
     NOT_READY,
+    OVERLOADED,
     POOL_ROW_COUNT,
     REDUCED_PRECISION,
     build_row_pool,
@@ -65,6 +68,8 @@ def check_responses(history: History) -> Iterator[str]:
         masks = {"no response": is_lost, "several responses": response_counts > 1}
         yield from describe_problems(history, tower_id, tower.sent, masks)
         is_recovering = (rows["error"] == NOT_READY) & mask_intervals(sent_s[indices], recoveries)
+        overloads = history.list_faults(tower_id, "overload")
+        is_recovering |= (rows["error"] == OVERLOADED) & mask_intervals(sent_s[indices], overloads)
         needs_provisional = mask_client(rows, "native") & (rows["source"] == ESCALATED)
         masks = {
             "error instead of a decision": (rows["error"] != 0) & ~is_recovering,
@@ -121,6 +126,9 @@ def check_outputs(history: History) -> Iterator[str]:
                 pool_indices, inverse = np.unique(rows["id"] % POOL_ROW_COUNT, return_inverse=True)
                 answers = generation.compute_answers(pool["features"][pool_indices], gate)
                 local, confidence, exact, reduced = (column[inverse] for column in answers)
+                is_shed = rows["flags"] & FALLBACK_MODEL > 0
+                local[is_shed] = compute_fallback_answers(pool["features"][pool_indices], gate)[inverse][is_shed]
+                confidence[is_shed] = np.diff(np.sort(local[is_shed]))[:, -1]
                 probabilities, is_escalated = rows["probabilities"], rows["source"] == ESCALATED
                 is_local, is_exact, is_reduced = (
                     np.abs(expected - probabilities).max(axis=1) < TOLERANCE for expected in (local, exact, reduced)
@@ -131,6 +139,7 @@ def check_outputs(history: History) -> Iterator[str]:
                     "wrong probabilities": ~np.where(is_escalated, is_hub, is_local),
                     "wrong confidence": ~(np.abs(confidence - rows["confidence"]) < TOLERANCE),
                     "wrong action": costs[np.arange(len(rows)), rows["action"]] - costs.min(axis=1) > TOLERANCE,
+                    "fallback model without that label": is_shed & (rows["source"] != FALLBACK),
                     "local below the threshold": (rows["source"] == LOCAL) & (confidence < gate.threshold - TOLERANCE),
                     "escalated above the threshold": is_escalated & (confidence > gate.threshold + TOLERANCE),
                 }

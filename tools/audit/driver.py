@@ -19,6 +19,7 @@ from workload import CLASS_COUNT, DECISION_TYPES, FEATURE_COUNT, ROLES, build_ro
 
 PAIR_COUNT = 3
 """The last pair has had almost no training, so the core or a trial should reject it."""
+FLOAT32_OPTION = "--tower-precision=float32"
 TIMEOUT_S = 120
 MAX_DURATION_S = 10**6
 
@@ -166,7 +167,9 @@ class Driver(Deployment):
             self.install_node(node_id)
         self.start_nodes(self.list_node_ids())
         files = [f"--{role}={self.operator_directory}/files/pair0/{role}.safetensors" for role in ROLES]
-        self.wait_until("the first publish succeeds", lambda: self.run_command("publish", *files)["status"] == 0)
+        self.wait_until(
+            "the first publish succeeds", lambda: self.run_command("publish", *files, FLOAT32_OPTION)["status"] == 0
+        )
         self.wait_for_fleet()
         self.start_clients()
         self.save_images(self.list_node_ids())
@@ -180,7 +183,13 @@ class Driver(Deployment):
         (directory / "rows.csv").write_text("\n".join(lines) + "\n")
         for index in range(PAIR_COUNT):
             pair_directory, step_count = directory / f"pair{index}", 8 if index == PAIR_COUNT - 1 else 400
-            options = ["--tower-features=16", "--hub-widths=64", f"--steps={step_count}", f"--seed={index}"]
+            options = [
+                "--tower-features=16",
+                "--hub-widths=64",
+                f"--tower-widths={self.options.tower_widths}",
+                f"--steps={step_count}",
+                f"--seed={index}",
+            ]
             self.run_command("train", f"--rows={directory}/rows.csv", *options, f"--output={pair_directory}")
             for role in ROLES:
                 for decision_type, name in enumerate(DECISION_TYPES):

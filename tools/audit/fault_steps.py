@@ -17,6 +17,7 @@ from fleet_steps import (
 )
 from model_steps import MODEL_STEPS, run_random_steps, try_revoked_credentials
 
+OVERLOAD_ROWS_PER_S = 30_000
 DISK_FAULTS = ["kill", "reboot", "wipe", "image"]
 
 
@@ -96,7 +97,7 @@ def lose_core(driver: Driver) -> None:
     driver.wait_until("the core commits", driver.read_status)
     driver.wait_for_recovery(driver.core_ids if kind != "kill" else [], start_ns)
     if "commands_lost" in str(driver.status["problems"]):
-        driver.print_progress(driver.run_command("status", "commands_lost")["output"]["cores"])
+        driver.print_progress(driver.status["problems"])
         driver.run_command("validation", "clear")
 
 
@@ -119,6 +120,18 @@ def restart_nodes(driver: Driver) -> None:
             driver.stop_nodes([node_id], "terminate")
             driver.start_nodes([node_id])
             time.sleep(3)
+
+
+def overload_tower(driver: Driver) -> None:
+    """Add a client that sends more rows than a tower with wide layers can compute, while a command runs."""
+    tower_id = driver.random.choice(driver.tower_ids[:3])
+    driver.start_fault(tower_id, "overload")
+    load = f"{driver.get_path(tower_id, 'run')}/{tower_id}.sock={OVERLOAD_ROWS_PER_S}"
+    options = [f"--output={driver.get_record_directory(tower_id)}", "--duration-s=6", "--frame-rows=64"]
+    recorder = driver.start_recorder("record_decisions.py", load, *options)
+    run_random_steps(driver, MODEL_STEPS, 1)
+    recorder.wait()
+    driver.end_fault(tower_id, "overload")
 
 
 def isolate_core_site(driver: Driver) -> None:
@@ -291,6 +304,7 @@ FAULT_STEPS = {
     disturb_command: 5,
     restore_towers_offline: 2.5,
     lose_towers: 2,
+    overload_tower: 1.5,
     isolate_core_site: 1,
     lose_power: 0.5,
     restart_nodes: 0.5,

@@ -21,6 +21,7 @@ class Gate(NamedTuple):
     row_encoding: tuple[int, bytes] | None = None
     hub_weight: float = 1.0
     scorer: bytes = b""
+    fallback: bytes = b""
 
 
 class Answers(NamedTuple):
@@ -56,9 +57,9 @@ class Model:
         return logits
 
     def compute_probabilities(self, features: np.ndarray, decision_type: int, temperature: float) -> np.ndarray:
-        logits = self.compute_logits(features).reshape(-1, 2, CLASS_COUNT)[:, decision_type] / temperature
-        exponentials = np.exp(logits - logits.max(axis=1, keepdims=True))
-        return exponentials / exponentials.sum(axis=1, keepdims=True)
+        return compute_softmax(
+            self.compute_logits(features).reshape(-1, 2, CLASS_COUNT)[:, decision_type] / temperature
+        )
 
 
 @dataclass
@@ -91,6 +92,23 @@ class Generation:
             for inputs in (features, round_features(features, gate))
         )
         return Answers(local, confidence, *(local + gate.hub_weight * (hub - local) for hub in hub_answers))
+
+
+def compute_softmax(logits: np.ndarray) -> np.ndarray:
+    exponentials = np.exp(logits - logits.max(axis=1, keepdims=True))
+    return exponentials / exponentials.sum(axis=1, keepdims=True)
+
+
+def compute_fallback_answers(features: np.ndarray, gate: Gate) -> np.ndarray:
+    """Return the probabilities of the gate's fallback model, or NaN if it has none."""
+    if not gate.fallback:
+        return np.full((len(features), CLASS_COUNT), np.nan)
+    _, columns, scaling, hidden, output = msgpack.decode(gate.fallback)
+    offset, scale = np.frombuffer(scaling, "<f4").reshape(2, -1)
+    hidden = np.frombuffer(hidden, "<f2").reshape(len(columns) + 1, -1).astype(float)
+    output = np.frombuffer(output, "<f2").reshape(-1, CLASS_COUNT).astype(float)
+    values = np.maximum(np.arcsinh((features[:, columns] - offset) * scale) @ hidden[:-1] + hidden[-1], 0)
+    return compute_softmax(values @ output[:-1] + output[-1])
 
 
 def round_features(features: np.ndarray, gate: Gate) -> np.ndarray:
@@ -144,7 +162,7 @@ def load_generation(manifest_path: Path) -> Generation:
         receipt=receipt,
         tower=tower,
         hub=hub,
-        gates=[Gate(*gate[: len(Gate._fields)]) for gate in gates],
+        gates=[Gate(*gate[:7], *gate[13:14]) for gate in gates],
         body=body,
         signature=signature,
         lineage=lineage,

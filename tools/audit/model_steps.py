@@ -3,7 +3,7 @@
 import json
 import time
 
-from driver import PAIR_COUNT, Driver
+from driver import FLOAT32_OPTION, PAIR_COUNT, Driver
 from workload import CLASS_COUNT, DECISION_TYPES, ROLES
 
 
@@ -42,6 +42,7 @@ def publish_models(driver: Driver) -> None:
     shares = {"--skip-canary": 0.35, "--skip-validation": 0.5, "--allow-stale-export": 0 if is_old else 0.15}
     shares[f"--calibration-rows={files}/rows.csv"] = 0.4
     words += [option for option, share in shares.items() if random.random() < share]
+    words += [FLOAT32_OPTION] if "tower" in roles else []
     driver.run_command("publish", *words, sources=sources, costs=costs)
 
 

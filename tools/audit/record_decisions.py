@@ -29,16 +29,16 @@ VERSION = 2
 RESPONSE_KINDS = (DECISIONS, OUTCOME_STATUS, SCHEMA)
 OUTCOME_INTERVAL_NS = 500_000_000
 OUTCOME_ROW_COUNT = 32
-MEAN_FRAME_ROW_COUNT = 3
 
 
 class TowerRecorder:
-    def __init__(self, socket_path: Path, rows_per_s: float, output_directory: Path) -> None:
+    def __init__(self, socket_path: Path, rows_per_s: float, frame_row_count: int, output_directory: Path) -> None:
         self.connection: socket.socket | None = None
         self.next_request_ns = self.next_outcome_ns = time.monotonic_ns()
         self._next_id = create_first_id(client := "native")
         self._socket_path = socket_path
-        self._mean_interval_ns = 1e9 * MEAN_FRAME_ROW_COUNT / rows_per_s
+        self._mean_interval_ns = 1e9 * frame_row_count / rows_per_s
+        self._frame_row_count = frame_row_count
         self._pool = build_row_pool(socket_path.stem)
         self._random = np.random.default_rng()
         self._input, self._output = bytearray(), bytearray()
@@ -46,7 +46,7 @@ class TowerRecorder:
 
     def send_requests(self) -> None:
         """Send the frame that is due. It is recorded even if the tower accepts no connection."""
-        row_count = int(self._random.geometric(1 / MEAN_FRAME_ROW_COUNT))
+        row_count = int(self._random.geometric(1 / self._frame_row_count))
         requests, records = np.zeros(row_count, REQUEST), np.zeros(row_count, SENT)
         requests["id"] = records["id"] = self._next_id + np.arange(row_count)
         requests["issued_ns"] = records["issued_ns"] = self.next_request_ns
@@ -70,6 +70,8 @@ class TowerRecorder:
         timestamp = struct.pack("<q", time.monotonic_ns())
         if not data:
             self._close_connection()
+        elif self._output:
+            self.flush_output()
         self._input += data
         while len(self._input) >= HEADER.size:
             version, kind, width, payload_bytes = HEADER.unpack_from(self._input)
@@ -89,6 +91,9 @@ class TowerRecorder:
                 self._close_connection()
                 return
         self._output += HEADER.pack(VERSION, kind, FEATURE_COUNT, len(payload)) + payload
+        self.flush_output()
+
+    def flush_output(self) -> None:
         try:
             del self._output[: self.connection.send(self._output)]
         except (BlockingIOError, ConnectionError):
@@ -107,9 +112,10 @@ def main() -> None:
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--duration-s", type=float, required=True)
     parser.add_argument("--settle-s", type=float, default=40, help="final interval without outcomes")
+    parser.add_argument("--frame-rows", type=int, default=3, help="mean rows of a frame")
     options = parser.parse_args()
     pairs = (tower.split("=") for tower in options.towers)
-    recorders = [TowerRecorder(Path(path), float(rate), options.output) for path, rate in pairs]
+    recorders = [TowerRecorder(Path(path), float(rate), options.frame_rows, options.output) for path, rate in pairs]
     start_ns = time.monotonic_ns()
     end_ns = start_ns + options.duration_s * 1e9
 
@@ -121,7 +127,7 @@ def main() -> None:
     signal.signal(signal.SIGINT, shorten_record)
     for recorder in recorders:
         recorder.next_request_ns = start_ns
-    while (now_ns := time.monotonic_ns()) < end_ns + 1e9:
+    while (now_ns := time.monotonic_ns()) < end_ns + 3e9:
         for recorder in recorders:
             if recorder.next_request_ns <= now_ns < end_ns:
                 recorder.send_requests()

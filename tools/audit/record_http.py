@@ -13,7 +13,9 @@ import numpy as np
 from workload import (
     CLASS_COUNT,
     DECISION_TYPES,
+    FALLBACK_MODEL,
     NOT_READY,
+    OVERLOADED,
     POOL_ROW_COUNT,
     RECEIVED,
     REDUCED_PRECISION,
@@ -92,7 +94,8 @@ def main() -> None:
             raise ConnectionError from error
         received["received_ns"] = time.monotonic_ns()
         if response.status != 200:
-            received["error"] = NOT_READY if response.status == 503 and b"not_ready" in body else OTHER_ERROR
+            error_code = NOT_READY if b"not_ready" in body else OVERLOADED
+            received["error"] = error_code if response.status == 503 else OTHER_ERROR
             return
         result = json.loads(body)
         outputs = {output["name"]: output["data"] for output in result["outputs"]}
@@ -102,6 +105,7 @@ def main() -> None:
         received["source"] = [SOURCES.index(name) for name in outputs["source"]]
         received["reason"] = [REASONS.index(name) for name in outputs["fallback_reason"]]
         received["flags"] = np.multiply(outputs.get("is_reduced_precision", False), REDUCED_PRECISION)
+        received["flags"] += np.multiply(outputs.get("is_fallback_model", False), FALLBACK_MODEL).astype("u2")
 
     record_calls(options, "http", request_rows)
 

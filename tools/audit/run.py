@@ -28,6 +28,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--towers", type=int, default=6, help="from 20 on, generations have a canary")
     parser.add_argument("--single-site", action="store_true")
     parser.add_argument("--rows-per-s", type=float, default=100, help="for each tower")
+    parser.add_argument("--tower-widths", default="64", help="as for `cellcascade train`")
     parser.add_argument("--tower-budget-mbps", type=float, default=2.0)
     parser.add_argument("--executable", default="cellcascade")
     parser.add_argument("--old-executable", help="start with this release, and upgrade first")

@@ -95,7 +95,7 @@ class Deployment:
         with contextlib.suppress(ValueError):
             output = json.loads(result.stdout)
         if result.returncode or words[0] not in ("status", "generations", "export", "delta"):
-            summary = result.stderr.strip()[-400:] if result.returncode else json.dumps(output)[:200]
+            summary = result.stderr.strip().rpartition("\n")[2] if result.returncode else json.dumps(output)[:200]
             self.print_progress(" ".join(words).replace(f"{self.directory}/", ""), "->", result.returncode, summary)
         fields |= {"words": words, "interrupt_s": interrupt_s, "output": output, "error": result.stderr}
         return self.record_event(

@@ -182,7 +182,8 @@ def lose_hub_site(driver: Driver) -> None:
                 push_setting(driver)
             elif action < 0.55 and kind == "destroy":
                 hosts = [f"--host={driver.create_host(machine_id)}" for machine_id in machine_ids]
-                change_fleet(driver, "move-hub", hub_id, *hosts, "--push")
+                driver.has_outdated_images = True  # A tower with an open move to that hub cannot confirm the push yet.
+                driver.run_command("fleet", "move-hub", hub_id, *hosts, "--push")
             elif action < 0.8 and kind == "destroy" and has_quorum:
                 change_fleet(driver, "retire-hub", hub_id, "--destroyed")
                 driver.hub_ids.remove(hub_id)

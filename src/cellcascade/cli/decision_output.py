@@ -12,7 +12,8 @@ from cellcascade.admin.decision_records import DecisionRecord
 from cellcascade.cli.tables import format_table
 from cellcascade.csv_table import escape_formula
 from cellcascade.protocol.client import DecisionFlag
-from cellcascade.telemetry.decision_messages import DecisionAnswer, DecisionQuery
+from cellcascade.protocol.request_ids import MIN_UNIQUE_ID
+from cellcascade.telemetry.decision_messages import CRASH, DecisionAnswer, DecisionQuery
 
 EPOCH = datetime.fromtimestamp(0, UTC)
 MAX_CLOCK_ERROR_S = 2.0
@@ -90,13 +91,17 @@ def list_notes(
 ) -> list[str]:
     """Explain why records may be missing. `call_times_s` are the Unix times around the query."""
     notes = [answer.problem] if answer.problem else []
-    if dropped := answer.dropped:
-        counts = ", ".join(f"{count:,} {name}" for name, count in sorted(dropped.counts.items()))
+    is_found = records and (query.request_id or 0) >= MIN_UNIQUE_ID
+    if (dropped := answer.dropped) and not is_found:
+        counts = ", ".join(f"{count:,} {name}" for name, count in sorted(dropped.counts.items()) if count)
         first, last = format_time(dropped.first_ms, zone), format_time(dropped.last_ms, zone)
-        notes.append(f"the log has dropped {sum(dropped.counts.values()):,} decisions from {first} to {last}: {counts}")
+        if total := sum(dropped.counts.values()):
+            notes.append(f"the log has dropped {total:,} decisions from {first} to {last}: {counts}")
+        if CRASH in dropped.counts:
+            notes.append(f"the tower crashed after {first}; its last decisions, up to {last}, may be missing uncounted")
     if answer.oldest_ms is None:
         notes.append("the log is empty")
-    elif query.since_ms < answer.oldest_ms and (query.request_id is None or not records):
+    elif query.since_ms < answer.oldest_ms and not is_found:
         notes.append(f"the log begins at {format_time(answer.oldest_ms, zone)}")
     if answer.next_ms is not None:
         notes.append(f"the result is cut short; continue with --since {format_time(answer.next_ms, zone)}")
@@ -120,6 +125,7 @@ def _describe_record(record: DecisionRecord, zone: tzinfo | None) -> dict[str, A
         "action_name": record.action_name,
         "tower_confidence": record.tower_confidence,
         "is_reduced_precision": DecisionFlag.REDUCED_PRECISION in record.flags,
+        "is_fallback_model": DecisionFlag.FALLBACK_MODEL in record.flags,
     }
 
 

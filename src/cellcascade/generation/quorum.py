@@ -61,6 +61,8 @@ class Answer(msgspec.Struct, frozen=True):
     """A number that the core must exceed, because a tower has a generation that the machine's release lacks."""
     served_generation: int = 0
     """The released generation of the release that the machine serves. A newer one in `records` may lack manifests."""
+    download_bytes: tuple[int, int] = (0, 0)
+    """The received bytes and the size of the model that the machine is downloading."""
 
     def has_content(self, request: StoreRequest) -> bool:
         return self.saved_sequence >= request.sequence and set(self.generations).issuperset(request.generations)

@@ -12,7 +12,7 @@ import subprocess
 import sys
 import time
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 ROUTER_HOST = "10.0.0.254"
@@ -76,6 +76,9 @@ class Deployment:
     def read_fleet(self) -> dict:
         return tomllib.loads(self.fleet_path.read_text())
 
+    def get_tower(self, tower_id: str) -> dict:
+        return next(tower for tower in self.read_fleet()["towers"] if tower["id"] == tower_id)
+
     def record_event(self, event: str, **fields: object) -> dict:
         record = {"event": event, "monotonic_ns": time.monotonic_ns(), **fields}
         with (self.operator_directory / "faults.jsonl").open("a") as file:
@@ -104,8 +107,8 @@ class Deployment:
 
     def install_node(self, node_id: str) -> None:
         """Copy the node's fleet file and credentials from the deployment directory."""
-        homes = {tower["id"]: tower["hub"] for tower in self.read_fleet()["towers"]}
-        name = "fleet.toml" if node_id[0] == "c" else f"hubs/{homes.get(node_id, node_id[:-1])}.toml"
+        hub_id = self.get_tower(node_id)["hub"] if node_id[0] == "t" else node_id[:-1]
+        name = "fleet.toml" if node_id[0] == "c" else f"hubs/{hub_id}.toml"
         self.install_credentials(node_id)
         shutil.copy(self.fleet_path.parent / name, self.get_path(node_id, "disk/fleet.toml"))
 
@@ -194,7 +197,7 @@ class Deployment:
                     ["cp", "-a", self.get_path(node_id, "disk"), self.get_path(node_id, "image")], check=True
                 )
 
-    def damage_nodes(self, node_ids: list[str], kind: str) -> None:
+    def damage_nodes(self, node_ids: Collection[str], kind: str) -> None:
         """Kill the nodes. Each `kind` but `kill` clears the run directory: `reboot`, `wipe`, `image`, `destroy`."""
         self.stop_nodes(node_ids)
         lost_names = {"kill": [], "reboot": ["run"], "wipe": ["run", "disk/data"]}.get(

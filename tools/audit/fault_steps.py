@@ -15,7 +15,7 @@ from fleet_steps import (
     rotate_key,
     start_empty_machines,
 )
-from model_steps import MODEL_STEPS, run_random_steps, try_revoked_credentials
+from model_steps import MODEL_STEPS, publish_models, roll_back, run_random_steps, try_revoked_credentials
 
 OVERLOAD_ROWS_PER_S = 30_000
 DISK_FAULTS = ["kill", "reboot", "wipe", "image"]
@@ -150,6 +150,10 @@ def lose_hub_site(driver: Driver) -> None:
     kind = random.choice(["kill", "reboot", "partition", "one_way", "uplink", "pause", "image", "destroy", "destroy"])
     machine_ids, has_quorum = driver.list_machine_ids(hub_id), len(driver.hub_ids) > 2
     keeps_disks = kind not in ("image", "destroy")
+    if not keeps_disks and random.random() < 0.6:  # The hub then has unfolded deltas, perhaps of replaced lineages.
+        driver.run_command("pause", expected_status=0)
+        time.sleep(6)
+        run_random_steps(driver, {publish_models: 2, roll_back: 2, move_towers: 1, rotate_key: 1}, random.randrange(3))
     driver.print_progress(kind, hub_id)
     with degrade_fleet(driver), contextlib.ExitStack() as faults:
         if kind in ("partition", "one_way", "uplink"):

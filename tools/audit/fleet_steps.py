@@ -1,5 +1,6 @@
 """Random commands of docs/fleet-changes.md. They run without faults, unless a fault step calls them."""
 
+import itertools
 import re
 import shutil
 import time
@@ -46,14 +47,25 @@ def move_towers(driver: Driver) -> None:
 
 
 def revoke_tower(driver: Driver) -> None:
+    """Revoke a tower and renew it, or remove it and add it again."""
     tower_id = driver.random.choice(driver.tower_ids)
+    is_removed = driver.random.random() < 0.5 and "watermark_directory" not in driver.get_tower(tower_id)
     driver.start_fault(tower_id, "revocation")
-    change_fleet(driver, "revoke", tower_id, "--push")
+    change_fleet(driver, "remove-tower" if is_removed else "revoke", tower_id, "--push")
     driver.record_event("tower_revoked", node=tower_id)
     time.sleep(8)
     driver.record_event("tower_reinstated", node=tower_id)
-    change_fleet(driver, "renew", tower_id, "--push")
-    driver.install_credentials(tower_id)
+    if is_removed:
+        change_fleet(driver, "add-tower", tower_id, "--hub", driver.random.choice(driver.hub_ids))
+        text, line = driver.fleet_path.read_text(), f'id = "{tower_id}"\n'
+        driver.fleet_path.write_text(text.replace(line, f'{line}http_host = "{driver.hosts[tower_id]}"\n'))
+        change_fleet(driver, "push")
+        driver.damage_nodes([tower_id], driver.random.choice(["kill", "reboot", "wipe"]))
+        driver.install_node(tower_id)
+        driver.start_nodes([tower_id])
+    else:
+        change_fleet(driver, "renew", tower_id, "--push")
+        driver.install_credentials(tower_id)
     driver.wait_for_fleet()
     driver.end_fault(tower_id, "revocation")
 
@@ -103,7 +115,9 @@ def start_empty_machines(driver: Driver, machine_ids: list[str]) -> None:
 
 
 def add_hub(driver: Driver) -> None:
-    hub_id = f"h{1 + sum(key.endswith('a') for key in driver.hosts)}"
+    """The new hub may have the ID of a retired one."""
+    hub_id = next(f"h{index}" for index in itertools.count(1) if f"h{index}" not in driver.hub_ids)
+    driver.damage_nodes(driver.hosts.keys() & driver.list_machine_ids(hub_id), "destroy")
     machine_ids, text = driver.list_machine_ids(hub_id), f'\n[[hubs]]\nid = "{hub_id}"\n'
     for machine_id in machine_ids:
         text += f'[[hubs.machines]]\nid = "{machine_id}"\nhost = "{driver.create_host(machine_id)}"\n'
@@ -111,7 +125,7 @@ def add_hub(driver: Driver) -> None:
     driver.fleet_path.write_text(driver.fleet_path.read_text() + text)
     driver.hub_ids.append(hub_id)
     change_fleet(driver, "split")
-    change_fleet(driver, "renew", "--push")
+    change_fleet(driver, "renew", *machine_ids, "--push")
     start_empty_machines(driver, machine_ids)
     driver.save_images(machine_ids)
     driver.wait_for_fleet()
@@ -132,10 +146,10 @@ FLEET_STEPS = {
     pull_settings: 0.5,
     apply_inventory: 2,
     move_towers: 2,
-    revoke_tower: 1,
+    revoke_tower: 2,
     revoke_operator: 1,
     renew_certificates: 0.5,
     rotate_key: 2,
     replace_machine: 0.5,
-    replace_hub: 1,
+    replace_hub: 1.5,
 }

@@ -36,6 +36,7 @@ CHECKS = {
     "rollback": [check_commands.check_rollback_targets],
     "export": [check_commands.check_exports],
     "delta_show": [check_commands.check_delta_states],
+    "decision_log": [check_commands.check_logged_decisions],
     "settings": [check_operations.check_settings],
     "revocation": [check_operations.check_revocations],
     "key_rotation": [check_operations.check_retired_keys],
@@ -71,6 +72,9 @@ def print_figures(history: History) -> None:
     print(f"highest link budget ratio: {max(ratio for ratio, _ in check_fleet.measure_links(history).values()):.3f}")
     commands = history.events["command_finished"]
     print("commands by exit status:", dict(Counter(f"{event['words'][0]} {event['status']}" for event in commands)))
+    print(
+        "handovers by success:", dict(Counter(event["has_succeeded"] for event in history.events["handover_attempted"]))
+    )
     print("faults:", dict(Counter(event["kind"] for event in history.events["fault_started"])))
 
 

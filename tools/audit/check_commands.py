@@ -10,9 +10,9 @@ from pathlib import Path
 import numpy as np
 from check_deltas import list_folds
 from generations import Generation, Model
-from history import History, describe_command
+from history import STOP_KINDS, History, describe_command
 from safetensors.numpy import load_file
-from workload import DECISION_TYPES, ROLES, build_row_pool
+from workload import DECISION_TYPES, POOL_ROW_COUNT, ROLES, SOURCES, build_row_pool, mask_client
 
 PARTS = [f"{role} {name}" for role in ROLES for name in DECISION_TYPES]
 PROBE_FEATURES = build_row_pool("probe")["features"][:64]
@@ -217,3 +217,32 @@ def check_delta_states(history: History) -> Iterator[str]:
             numbers and state in ("lost", "refused")
         ):
             yield f"{describe_command(event)} shows {state} in {number}; the receipts of {numbers} list it"
+
+
+def check_logged_decisions(history: History) -> Iterator[str]:
+    """`decisions` returns what the native client sent and received, replays it, and omits nothing without a note."""
+    for event in list_confirmed(history, "decisions"):
+        tower, pool = history.towers[tower_id := event["words"][1]], build_row_pool(tower_id)
+        records = {record["request_id"]: record for record in event["output"]}
+        rows = tower.received[mask_client(tower.received, "native") & (tower.received["error"] == 0)]
+        is_logged, wrong_count = np.isin(rows["id"], np.array(list(records), "u8")), 0
+        for row in rows[is_logged]:
+            record, features = records[int(row["id"])], pool["features"][row["id"] % POOL_ROW_COUNT]
+            wrong_count += not (
+                (record["generation"], record["action"]) == (row["generation"], row["action"])
+                and record["source"] == SOURCES[row["source"]]
+                and np.allclose(record["probabilities"], row["probabilities"], atol=1e-3)
+                and np.allclose((record["replay"] or record)["probabilities"], row["probabilities"], atol=1e-3)
+                and (not record["inputs"] or np.allclose(record["inputs"]["features"], features))
+            )
+        if wrong_count or len(records) != len(event["output"]):
+            yield f"{describe_command(event)}: {wrong_count} records are wrong, or some repeat"
+        is_due = (tower.find_issued_ns(rows) > event["start_ns"] + 1e8) & (
+            rows["received_ns"] < event["start_ns"] + 19e8
+        )
+        start_s = history.convert_time(event["host"], event["start_ns"])
+        has_stopped = any(
+            start_s < end_s < event["time_s"] + 60 for _, end_s in history.list_faults(tower_id, *STOP_KINDS)
+        )
+        if (missing_count := np.sum(is_due & ~is_logged)) and not (event["error"] or has_stopped):
+            yield f"{describe_command(event)} omits {missing_count} decisions without a note"

@@ -44,6 +44,7 @@ MUTATIONS = {
     "rollback": ["restore_other_generation", "skip_healthy_generation"],
     "export": ["export_other_model", "expire_pin"],
     "delta_show": ["show_other_generation"],
+    "decision_log": ["log_other_action", "omit_logged_decisions"],
     "settings": ["miss_push"],
     "key_rotation": ["sign_with_retired_key"],
     "revocation": ["serve_revoked_tower"],
@@ -199,6 +200,12 @@ def apply_command_mutation(history: History, name: str) -> None:
         case "expire_pin":
             commands.append(status | {"words": ["generations"], "time_s": 0})
             commands[-1]["output"] = [{"number": 1, "pinned": True, "retained": False}]
+        case "log_other_action":
+            for row in (row for event in list_confirmed(history, "decisions") for row in event["output"]):
+                row["action"] += 1
+        case "omit_logged_decisions":
+            for event in list_confirmed(history, "decisions"):
+                event["output"] = []
         case "show_other_generation":
             list_confirmed(history, "delta")[-1]["output"] |= {"state": "folded", "generation": 1}
 

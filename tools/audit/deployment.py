@@ -121,25 +121,22 @@ class Deployment:
         with (self.operator_directory / f"{Path(script).stem}.jsonl").open("ab") as output:
             return subprocess.Popen(command, stdout=output, env=os.environ | {"PYTHONPATH": str(Path(__file__).parent)})
 
+    def launch_node(self, node_id: str, *options: str) -> subprocess.Popen:
+        role, record_directory = {"c": "core", "h": "hub", "t": "tower"}[node_id[0]], self.get_record_directory(node_id)
+        paths = {"fleet": "disk/fleet.toml", "data": "disk/data", "credentials": "disk/credentials"}
+        paths["run-directory"] = "run"
+        if role != "tower" or "watermark_directory" in self.get_tower(node_id):
+            paths["watermark-directory"] = "watermark"
+        command = [self.executables.get(node_id, self.executable), role, f"--id={node_id}", *options]
+        command += [f"--{option}={self.get_path(node_id, name)}" for option, name in paths.items()]
+        command += [] if role == "hub" else [f"--archive={record_directory}/archive/{node_id}"]
+        with (record_directory / f"{node_id}.jsonl").open("ab") as log:
+            prefix = self._namespace_prefixes[self.hosts[node_id]]
+            return subprocess.Popen([*prefix, *command], stderr=log, start_new_session=True)
+
     def start_nodes(self, node_ids: Iterable[str]) -> None:
-        fleet = self.read_fleet()
-        volatile_ids = {tower["id"] for tower in fleet["towers"] if "watermark_directory" not in tower}
         for node_id in node_ids:
-            record_directory = self.get_record_directory(node_id)
-            command = [
-                self.executables.get(node_id, self.executable),
-                {"c": "core", "h": "hub", "t": "tower"}[node_id[0]],
-            ]
-            paths = {"fleet": "disk/fleet.toml", "data": "disk/data", "credentials": "disk/credentials"}
-            paths |= {"run-directory": "run"} | (
-                {} if node_id in volatile_ids else {"watermark-directory": "watermark"}
-            )
-            command += [f"--{option}={self.get_path(node_id, name)}" for option, name in paths.items()]
-            command += [f"--id={node_id}"]
-            command += [] if node_id[0] == "h" else [f"--archive={record_directory}/archive/{node_id}"]
-            with (record_directory / f"{node_id}.jsonl").open("ab") as log:
-                prefix = self._namespace_prefixes[self.hosts[node_id]]
-                self.processes[node_id] = subprocess.Popen([*prefix, *command], stderr=log, start_new_session=True)
+            self.processes[node_id] = self.launch_node(node_id)
             self.end_fault(node_id, "kill")
             self.end_fault(node_id, "terminate")
 

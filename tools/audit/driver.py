@@ -159,6 +159,7 @@ class Driver(Deployment):
                 "[deltas]\ntakeover_delay_s = 3.0\nmax_retry_delay_s = 2.0\n"
                 "[release]\ngeneration_period_s = 5.0\ncanary_share = 0.05\nretained_generations = 12\n"
             )
+            file.write("" if self.options.old_executable else "[decision_log]\nstore_inputs = true\n")
         self.run_command("fleet", "split", expected_status=0)
         self.train_pairs()
         self.start_recorder("record_traffic.py")

@@ -16,8 +16,8 @@ from fleet_steps import (
     start_empty_machines,
 )
 from model_steps import MODEL_STEPS, publish_models, roll_back, run_random_steps, try_revoked_credentials
+from tower_steps import TOWER_STEPS
 
-OVERLOAD_ROWS_PER_S = 30_000
 DISK_FAULTS = ["kill", "reboot", "wipe", "image"]
 
 
@@ -122,18 +122,6 @@ def restart_nodes(driver: Driver) -> None:
             time.sleep(3)
 
 
-def overload_tower(driver: Driver) -> None:
-    """Add a client that sends more rows than a tower with wide layers can compute, while a command runs."""
-    tower_id = driver.random.choice(driver.tower_ids[:3])
-    driver.start_fault(tower_id, "overload")
-    load = f"{driver.get_path(tower_id, 'run')}/{tower_id}.sock={OVERLOAD_ROWS_PER_S}"
-    options = [f"--output={driver.get_record_directory(tower_id)}", "--duration-s=6", "--frame-rows=64"]
-    recorder = driver.start_recorder("record_decisions.py", load, *options)
-    run_random_steps(driver, MODEL_STEPS, 1)
-    recorder.wait()
-    driver.end_fault(tower_id, "overload")
-
-
 def isolate_core_site(driver: Driver) -> None:
     if len(driver.core_ids) == 1:
         return
@@ -171,7 +159,7 @@ def lose_hub_site(driver: Driver) -> None:
             time.sleep(1)
             driver.record_event("service_expected", name=f"{kind} of {hub_id}", duration_s=5)
             time.sleep(5)
-            run_random_steps(driver, MODEL_STEPS, random.randrange(4))
+            run_random_steps(driver, MODEL_STEPS | TOWER_STEPS, random.randrange(4))
             damage_towers(driver, DISK_FAULTS if keeps_disks and not driver.has_outdated_images else ["reboot"])
         if loses_site:
             driver.start_nodes(site_ids)
@@ -269,6 +257,7 @@ def upgrade_fleet(driver: Driver) -> None:
     while driver.run_command("pause", expected_status=0) and driver.read_status()["core"]["release"]["canary"]:
         driver.run_command("resume", expected_status=0)
     driver.wait_for_fleet()
+    retained_numbers = [row["number"] for row in driver.run_command("generations")["output"] if row["retained"]]
     shutil.copy(driver.fleet_path, old_fleet_path := driver.fleet_path.with_name("old-fleet.toml"))
     driver.executable = driver.options.executable
     change_fleet(driver, "migrate")
@@ -285,7 +274,7 @@ def upgrade_fleet(driver: Driver) -> None:
             driver.wait_until(f"{node_id} logs {event}", lambda: driver.has_logged(node_id, event, start_ns))  # noqa: B023
             time.sleep(10 if node_id in driver.core_ids else 0)
             if node_id != driver.core_ids[0] and random.random() < 0.3:
-                driver.run_command("rollback", "--fleet", old_fleet_path)
+                driver.run_command("rollback", "--fleet", old_fleet_path, "--to", random.choice(retained_numbers))
             if random.random() < 0.35:
                 hub_machine_ids = driver.list_machine_ids(random.choice(driver.hub_ids))
                 node_ids = random.choice(
@@ -309,7 +298,6 @@ FAULT_STEPS = {
     disturb_command: 5,
     restore_towers_offline: 2.5,
     lose_towers: 2,
-    overload_tower: 1.5,
     isolate_core_site: 1,
     lose_power: 0.5,
     restart_nodes: 0.5,

@@ -20,12 +20,12 @@ from workload import (
     RECEIVED,
     REDUCED_PRECISION,
     SENT,
+    SOURCES,
     build_row_pool,
     create_first_id,
     open_record_files,
 )
 
-SOURCES = ("", "local", "escalated", "local_fallback")
 REASONS = (
     "",
     "link_budget",

@@ -13,8 +13,9 @@ from fault_steps import FAULT_STEPS, upgrade_fleet
 from fleet_steps import FLEET_STEPS
 from history import History
 from model_steps import MODEL_STEPS, query_core, run_random_steps
+from tower_steps import TOWER_STEPS
 
-STEP_GROUPS = {"models": MODEL_STEPS, "fleet": FLEET_STEPS, "faults": FAULT_STEPS}
+STEP_GROUPS = {"models": MODEL_STEPS, "fleet": FLEET_STEPS, "towers": TOWER_STEPS, "faults": FAULT_STEPS}
 
 
 def parse_options() -> argparse.Namespace:

@@ -23,6 +23,7 @@ RECEIVED = np.dtype(
     + [("class_count", "<u2"), ("flags", "<u2"), ("probabilities", "<f4", CLASS_COUNT)]
 )
 LOCAL, ESCALATED, FALLBACK = 1, 2, 3
+SOURCES = ("", "local", "escalated", "local_fallback")
 NOT_READY, OVERLOADED = 1, 6
 PROVISIONAL, REDUCED_PRECISION, FALLBACK_MODEL = 1, 2, 4
 CLIENTS = ("native", "http", "python")

@@ -37,6 +37,7 @@ CHECKS = {
     "export": [check_commands.check_exports],
     "delta_show": [check_commands.check_delta_states],
     "decision_log": [check_commands.check_logged_decisions],
+    "samples": [check_commands.check_samples],
     "settings": [check_operations.check_settings],
     "revocation": [check_operations.check_revocations],
     "key_rotation": [check_operations.check_retired_keys],

@@ -4,6 +4,7 @@ A command that exits with 0 is *confirmed*: it holds until the next one on its s
 One that fails has no effect, unless it ran during a fault; then either result is right.
 """
 
+import csv
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -29,7 +30,9 @@ def list_confirmed(history: History, *names: str) -> list[dict]:
 
 def get_core(event: dict) -> dict | None:
     """Return the core's state if `event` is a `status` of a core that commits."""
-    core = event["words"] == ["status"] and event["status"] == 0 and event["output"]["core"]
+    core = (
+        event["words"] == ["status"] and not event.get("is_forced") and event["status"] == 0 and event["output"]["core"]
+    )
     return core if core and core["release"] and not core["suspension"] else None
 
 
@@ -246,3 +249,19 @@ def check_logged_decisions(history: History) -> Iterator[str]:
         )
         if (missing_count := np.sum(is_due & ~is_logged)) and not (event["error"] or has_stopped):
             yield f"{describe_command(event)} omits {missing_count} decisions without a note"
+
+
+def check_samples(history: History) -> Iterator[str]:
+    """Each exported sample is a row that a client has sent, with its label, also if the client gave only its ID."""
+    pool = np.concatenate([build_row_pool(tower_id) for tower_id in history.towers])
+    squared_norms = np.square(pool["features"]).sum(axis=1)
+    for event in list_confirmed(history, "samples"):
+        with (history.directory / event["words"][2].partition("/record/")[2]).open() as file:
+            wrong_count = 0
+            for name, label, *values in list(csv.reader(file))[1::8]:
+                features = np.array(values, "f4")
+                row = pool[np.argmin(squared_norms - 2 * pool["features"] @ features)]
+                is_equal = (DECISION_TYPES[row["type"]], str(row["label"])) == (name, label)
+                wrong_count += not (is_equal and np.allclose(features, row["features"], atol=0.01))
+        if wrong_count:
+            yield f"{describe_command(event)} has {wrong_count} rows that no client has reported"

@@ -62,7 +62,7 @@ def check_responses(history: History) -> Iterator[str]:
         stops, recoveries = [], []
         for start_s, end_s in [(0, 0), *history.list_faults(tower_id, *STOP_KINDS)]:
             first_responses_s = (times_s[times_s > end_s].min(initial=np.inf) for times_s in client_times_s)
-            stops.append((start_s, min(max(first_responses_s), end_s + MAX_START_S)))
+            stops.append((start_s - MAX_BACKLOG_S, min(max(first_responses_s), end_s + MAX_START_S)))
             recoveries.append((start_s, received_s[(received_s > end_s) & (rows["error"] == 0)].min(initial=np.inf)))
         is_lost = (response_counts == 0) & ~mask_intervals(sent_s, stops)
         masks = {"no response": is_lost, "several responses": response_counts > 1}

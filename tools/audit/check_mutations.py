@@ -45,6 +45,7 @@ MUTATIONS = {
     "export": ["export_other_model", "expire_pin"],
     "delta_show": ["show_other_generation"],
     "decision_log": ["log_other_action", "omit_logged_decisions"],
+    "samples": ["export_unsent_samples"],
     "settings": ["miss_push"],
     "key_rotation": ["sign_with_retired_key"],
     "revocation": ["serve_revoked_tower"],
@@ -206,6 +207,8 @@ def apply_command_mutation(history: History, name: str) -> None:
         case "omit_logged_decisions":
             for event in list_confirmed(history, "decisions"):
                 event["output"] = []
+        case "export_unsent_samples":
+            history.towers.popitem()
         case "show_other_generation":
             list_confirmed(history, "delta")[-1]["output"] |= {"state": "folded", "generation": 1}
 

@@ -54,6 +54,8 @@ class Driver(Deployment):
         self.status: dict = {}
         self.is_degraded = False
         """While true, any command may fail, and one that fails may still take effect."""
+        self.is_forced = False
+        """While true, the core may lack the commands that only excluded hubs store."""
         self.backup_paths: list[Path] = []
         self.exports: list[dict] = []
         self.revoked_credentials: list[Path] = []
@@ -75,7 +77,11 @@ class Driver(Deployment):
         if self.is_degraded and expected_status == 0:
             expected_status = None
         result = super().run_command(
-            *arguments, expected_status=expected_status, is_degraded=self.is_degraded, **fields
+            *arguments,
+            expected_status=expected_status,
+            is_degraded=self.is_degraded,
+            is_forced=self.is_forced,
+            **fields,
         )
         if arguments[0] == "fleet":
             (self.directory / "record" / "fleet.toml").write_text(self.fleet_path.read_text())
@@ -203,6 +209,7 @@ class Driver(Deployment):
 
         sockets = [f"{self.get_path(key, 'run')}/{key}.sock" for key in self.tower_ids]
         rates = [f"{path}={self.options.rows_per_s}" for path in sockets]
+        rates += [] if self.options.old_executable else ["--outcome-ids"]
         self.native_recorder = self.start_recorder(
             "record_decisions.py", *rates, *list_options("t1"), "--settle-s=1000"
         )

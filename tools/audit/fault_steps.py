@@ -16,7 +16,7 @@ from fleet_steps import (
     start_empty_machines,
 )
 from model_steps import MODEL_STEPS, publish_models, roll_back, run_random_steps, try_revoked_credentials
-from tower_steps import TOWER_STEPS
+from tower_steps import TOWER_STEPS, hand_over_tower
 
 DISK_FAULTS = ["kill", "reboot", "wipe", "image"]
 
@@ -104,6 +104,26 @@ def lose_core(driver: Driver) -> None:
 def lose_core_alone(driver: Driver) -> None:
     with degrade_fleet(driver):
         lose_core(driver)
+
+
+def exclude_hubs(driver: Driver) -> None:
+    """Confirm commands without one hub, and then recover an empty or restored core from only that hub."""
+    kept_id, *other_ids = driver.random.sample(driver.hub_ids, len(driver.hub_ids))
+    with degrade_fleet(driver):
+        with driver.partition_nodes(driver.list_machine_ids(kept_id), driver.core_ids):
+            run_random_steps(driver, MODEL_STEPS, 3)
+            driver.damage_nodes(driver.core_ids, kind := driver.random.choice(["wipe", "image"]))
+        driver.record_event("core_lost", kind=kind)
+        driver.is_forced = True
+        with driver.partition_nodes(driver.list_machine_ids(*other_ids), driver.core_ids):
+            start_damaged_nodes(driver, driver.core_ids, kind)
+            push_to_restored_core(driver, kind)
+            driver.wait_until("exclude succeeds", lambda: driver.run_command("exclude", *other_ids)["status"] == 0)
+            driver.wait_until("the core commits", driver.read_status)
+            run_random_steps(driver, MODEL_STEPS, driver.random.randrange(3))
+        driver.wait_for_fleet()
+        time.sleep(20)
+        driver.is_forced = False
 
 
 def lose_power(driver: Driver) -> None:
@@ -223,7 +243,8 @@ def restore_towers_offline(driver: Driver) -> None:
         driver.start_nodes(restored_ids + driver.tower_ids)
         other_ids = driver.list_machine_ids(random.choice(driver.hub_ids))
         with driver.partition_nodes(other_ids, driver.list_node_ids()):
-            time.sleep(10)
+            time.sleep(6)
+            hand_over_tower(driver)
             driver.start_nodes(driver.core_ids)
             time.sleep(10)
         push_to_restored_core(driver, kind)
@@ -298,6 +319,7 @@ FAULT_STEPS = {
     disturb_command: 5,
     restore_towers_offline: 2.5,
     lose_towers: 2,
+    exclude_hubs: 2,
     isolate_core_site: 1,
     lose_power: 0.5,
     restart_nodes: 0.5,

@@ -6,6 +6,7 @@ import shutil
 import time
 
 from driver import Driver
+from model_steps import try_revoked_credentials
 
 
 def change_fleet(driver: Driver, *words: object) -> dict:
@@ -78,6 +79,7 @@ def revoke_operator(driver: Driver) -> None:
     driver.run_command("generations", "--credentials", path, expected_status=0)
     change_fleet(driver, "revoke", path.name, "--push")
     driver.revoked_credentials.append(path)
+    try_revoked_credentials(driver)
 
 
 def renew_certificates(driver: Driver) -> None:

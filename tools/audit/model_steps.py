@@ -92,12 +92,17 @@ def query_core(driver: Driver) -> None:
     if delta_ids := [json.loads(line)["delta_id"] for line in lines if '"delta_sealed"' in line]:
         for delta_id in (delta_ids[-1], driver.random.choice(delta_ids)):
             driver.run_command("delta", "show", delta_id, expected_status=0)
+    if driver.executable != driver.options.old_executable:
+        driver.run_command("samples", "export", driver.create_path("samples"))
     try_revoked_credentials(driver)
 
 
 def try_revoked_credentials(driver: Driver) -> None:
     for path in driver.revoked_credentials[-2:]:
-        driver.run_command("generations", "--credentials", path, expected_status=2)
+        output_path = driver.create_path("refused")
+        commands = [["status"], ["decisions", "t1"], ["samples", "export", output_path], ["backup", output_path]]
+        commands += [["export", "--output", output_path], ["pause"], ["rollback"]]
+        driver.run_command(*driver.random.choice(commands), "--credentials", path, expected_status=2)
 
 
 def wait_for_learning(driver: Driver) -> None:

@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 from workload import (
     FEATURE_COUNT,
+    OUTCOME_BY_ID,
     POOL_ROW_COUNT,
     RECEIVED,
     REQUEST,
@@ -24,7 +25,7 @@ from workload import (
 )
 
 HEADER = struct.Struct("<BBHI")
-REQUESTS, DECISIONS, OUTCOMES, OUTCOME_STATUS, SCHEMA = 1, 2, 3, 4, 7
+REQUESTS, DECISIONS, OUTCOMES, OUTCOME_STATUS, SCHEMA, OUTCOMES_BY_ID = 1, 2, 3, 4, 7, 8
 VERSION = 2
 RESPONSE_KINDS = (DECISIONS, OUTCOME_STATUS, SCHEMA)
 OUTCOME_INTERVAL_NS = 500_000_000
@@ -58,8 +59,15 @@ class TowerRecorder:
         self._next_id += row_count
         self.next_request_ns += int(self._random.exponential(self._mean_interval_ns))
 
-    def send_outcomes(self) -> None:
-        self._send_frame(OUTCOMES, self._pool[self._random.integers(POOL_ROW_COUNT, size=OUTCOME_ROW_COUNT)].tobytes())
+    def send_outcomes(self, *, uses_ids: bool) -> None:
+        if uses_ids and self._random.random() < 0.5:
+            outcomes = np.zeros(OUTCOME_ROW_COUNT, OUTCOME_BY_ID)
+            outcomes["id"] = self._next_id - 4 * OUTCOME_ROW_COUNT + np.arange(OUTCOME_ROW_COUNT)
+            outcomes["label"] = self._pool["label"][outcomes["id"] % POOL_ROW_COUNT]
+            self._send_frame(OUTCOMES_BY_ID, outcomes.tobytes(), width=0)
+        else:
+            rows = self._pool[self._random.integers(POOL_ROW_COUNT, size=OUTCOME_ROW_COUNT)]
+            self._send_frame(OUTCOMES, rows.tobytes())
         self.next_outcome_ns += int(self._random.exponential(OUTCOME_INTERVAL_NS))
 
     def receive_frames(self) -> None:
@@ -84,13 +92,13 @@ class TowerRecorder:
                 records = (timestamp + payload[start : start + size] for start in range(0, payload_bytes, size))
                 self._received_file.write(b"".join(record.ljust(RECEIVED.itemsize, b"\0") for record in records))
 
-    def _send_frame(self, kind: int, payload: bytes) -> None:
+    def _send_frame(self, kind: int, payload: bytes, width: int = FEATURE_COUNT) -> None:
         if self.connection is None:
             self.connection = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
             if self.connection.connect_ex(str(self._socket_path)):
                 self._close_connection()
                 return
-        self._output += HEADER.pack(VERSION, kind, FEATURE_COUNT, len(payload)) + payload
+        self._output += HEADER.pack(VERSION, kind, width, len(payload)) + payload
         self.flush_output()
 
     def flush_output(self) -> None:
@@ -113,6 +121,7 @@ def main() -> None:
     parser.add_argument("--duration-s", type=float, required=True)
     parser.add_argument("--settle-s", type=float, default=40, help="final interval without outcomes")
     parser.add_argument("--frame-rows", type=int, default=3, help="mean rows of a frame")
+    parser.add_argument("--outcome-ids", action="store_true", help="report half of the outcomes by request ID")
     options = parser.parse_args()
     pairs = (tower.split("=") for tower in options.towers)
     recorders = [TowerRecorder(Path(path), float(rate), options.frame_rows, options.output) for path, rate in pairs]
@@ -132,7 +141,7 @@ def main() -> None:
             if recorder.next_request_ns <= now_ns < end_ns:
                 recorder.send_requests()
             if recorder.next_outcome_ns <= now_ns < end_ns - options.settle_s * 1e9:
-                recorder.send_outcomes()
+                recorder.send_outcomes(uses_ids=options.outcome_ids)
         connected = {recorder.connection: recorder for recorder in recorders if recorder.connection}
         wait_ns = min(recorder.next_request_ns for recorder in recorders) - time.monotonic_ns()
         for connection in select.select(connected, [], [], max(wait_ns / 1e9, 0) if now_ns < end_ns else 0.1)[0]:

@@ -24,6 +24,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--duration-s", type=float, default=600, help="no step starts after this time")
     parser.add_argument("--steps", nargs="+", choices=STEP_GROUPS, default=list(STEP_GROUPS))
+    parser.add_argument("--frequent", nargs="+", default=[], metavar="STEP", help="run these steps 5 times as often")
     parser.add_argument("--model-step-count", type=int, default=4, help="for each step of another group")
     parser.add_argument("--hubs", type=int, default=3)
     parser.add_argument("--towers", type=int, default=6, help="from 20 on, generations have a canary")
@@ -64,7 +65,9 @@ def main() -> None:
         end_s = time.monotonic() + options.duration_s
         while time.monotonic() < end_s:
             for name in driver.random.sample(options.steps, len(options.steps)):
-                run_random_steps(driver, STEP_GROUPS[name], options.model_step_count if name == "models" else 1)
+                steps = STEP_GROUPS[name].copy()
+                steps |= {step: 5 * weight for step, weight in steps.items() if step.__name__ in options.frequent}
+                run_random_steps(driver, steps, options.model_step_count if name == "models" else 1)
         finish_learning(driver)
     except TimeoutError as error:
         driver.print_progress(error, driver.run_command("status")["output"])

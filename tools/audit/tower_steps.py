@@ -13,8 +13,9 @@ OVERLOAD_ROWS_PER_S = 30_000
 def hand_over_tower(driver: Driver) -> None:
     """Replace a tower's process during a command. No fault is recorded, so every request needs its decision."""
     tower_id = driver.random.choice(driver.tower_ids[:3])
+    step_count = driver.random.randrange(2) if driver.core_ids[0] in driver.processes else 0
     old, new = driver.processes[tower_id], driver.launch_node(tower_id, "--take-over")
-    run_random_steps(driver, {roll_back: 2, publish_models: 1, query_decisions: 1}, driver.random.randrange(2))
+    run_random_steps(driver, {roll_back: 2, publish_models: 1, query_decisions: 1}, step_count)
     while old.poll() is None and new.poll() is None:
         time.sleep(0.1)
     driver.print_progress(f"handover of {tower_id}: the old process has status {old.poll()}, and the new {new.poll()}")

@@ -16,6 +16,7 @@ POOL_ROW_COUNT = 2039
 _FEATURES = ("features", "<f4", FEATURE_COUNT)
 REQUEST = np.dtype([("id", "<u8"), ("issued_ns", "<i8"), ("type", "u1"), ("reserved", "V3"), _FEATURES])
 OUTCOME = np.dtype([("type", "u1"), ("label", "u1"), ("reserved", "V2"), _FEATURES])
+OUTCOME_BY_ID = np.dtype([("id", "<u8"), ("label", "u1"), ("reserved", "V7")])
 SENT = np.dtype([("id", "<u8"), ("issued_ns", "<i8"), ("send_lag_us", "<i4")])
 RECEIVED = np.dtype(
     [("received_ns", "<i8"), ("id", "<u8"), ("generation", "<u4"), ("confidence", "<f4")]

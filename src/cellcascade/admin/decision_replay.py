@@ -7,8 +7,9 @@ import numpy as np
 
 from cellcascade.admin.decision_records import DecisionRecord, Replay
 from cellcascade.errors import InputError
-from cellcascade.model.client_schema import ClientSchema, map_class_names
+from cellcascade.model.client_schema import map_class_names
 from cellcascade.model.schema import Schema
+from cellcascade.model.schema_change import convert_features
 from cellcascade.model.serving.fallback import FallbackModel
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, ModelPair
@@ -43,7 +44,7 @@ class DecisionReplayer:
 
     def _convert_rows(self, schema: Schema, features: Floats) -> Floats:
         try:
-            return ClientSchema(ignore_unknown=True).assemble_rows(self._tower.schema, schema.unpack_rows(features))
+            return convert_features(features, schema, self._tower.schema)
         except InputError as error:
             raise InputError(f"generation {self._tower.generation} cannot read the logged inputs: {error}") from error
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from cellcascade.errors import InputError
 from cellcascade.model.client_schema import FLAT_ROW_NAME, ClientSchema, Inputs
-from cellcascade.model.schema import InputSpec, OutputSpec, Schema
+from cellcascade.model.schema import InputSpec, OutputSpec, Schema, find_source_input
 from cellcascade.model.spec import DecisionType, Floats
 
 
@@ -56,6 +56,28 @@ def add_missing_defaults(schema: Schema, current: Schema, typical_row: Floats | 
         return msgspec.structs.replace(item, defaults=(*defaults[:missing_count], *item.defaults))
 
     return Schema(tuple(map(add_defaults, schema.inputs)), schema.outputs)
+
+
+def convert_features(features: Floats, source: Schema, target: Schema) -> Floats:
+    """Return rows of `source` as rows of `target`, by the names of inputs and values, or raise InputError."""
+    converted = np.tile(target.default_row, (len(features), 1))
+    for item in target.inputs:
+        other = find_source_input(source.inputs, item, max(len(source.inputs), len(target.inputs)))
+        columns = converted[:, target.column_slices[item.name]]
+        if other is not None:
+            values = features[:, source.column_slices[other.name]]
+            if item.is_prefix_of(other) or other.is_prefix_of(item):
+                width = min(item.column_count, other.column_count)
+                columns[:, :width] = values[:, :width]
+            elif item.is_float_vector and other.is_float_vector:
+                for index, name in enumerate(item.value_names):
+                    if name in other.value_names:
+                        columns[:, index] = values[:, other.value_names.index(name)]
+            else:
+                raise InputError(f"input {item.name!r} is {item} in one pair and {other} in the other")
+        if np.isnan(columns).any():
+            raise InputError(f"the rows lack values of input {item.name!r} that have no default")
+    return converted
 
 
 def list_breaking_changes(schema: Schema, current: Schema) -> list[str]:

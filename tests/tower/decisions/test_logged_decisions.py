@@ -1,6 +1,7 @@
 """The log holds what the decision service has sent, and a replay reproduces it."""
 
 import asyncio
+import dataclasses
 
 import msgspec
 import numpy as np
@@ -10,6 +11,7 @@ from cellcascade.admin.decision_records import decode_records
 from cellcascade.admin.decision_replay import DecisionReplayer
 from cellcascade.background.jobs import run_to_completion
 from cellcascade.config.decision_log import DecisionLogSettings
+from cellcascade.model.format.tensors import attach_schema
 from cellcascade.protocol.client import FallbackReason, Source, get_decision_dtype
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.telemetry.decision_messages import DecisionQuery
@@ -71,6 +73,24 @@ async def test_replay_gives_what_the_tower_serves_with_that_generation(tower, cl
     for record, decision in zip(records, await client.request_decisions(TYPES, FEATURES), strict=True):
         assert (record.replay.source, record.replay.action) == (decision.source, decision.action)
         assert record.replay.probabilities == pytest.approx(decision.probabilities, abs=1e-5)
+
+
+async def test_replay_follows_the_names_of_reordered_values(tower, client, read_log):
+    await client.request_decisions(TYPES, FEATURES)
+    records, pair = await read_log(), create_pair(1)
+    names = tuple(f"value_{index}" for index in range(FEATURES.shape[1]))
+    schema, reversed_schema = (
+        msgspec.structs.replace(
+            pair.schema, inputs=(msgspec.structs.replace(pair.schema.inputs[0], value_names=order),)
+        )
+        for order in (names, names[::-1])
+    )
+    for record in records:
+        record.schema, record.features = reversed_schema, record.features[::-1]
+    pair = dataclasses.replace(pair, tower=attach_schema(pair.tower, schema), hub=attach_schema(pair.hub, schema))
+    DecisionReplayer(1, pair).replay_records(records)
+    for record in records:
+        assert record.replay.probabilities == pytest.approx(record.probabilities, abs=1e-5)
 
 
 async def test_shed_rows_are_logged_replayed_and_take_outcomes(tower, client, read_log):

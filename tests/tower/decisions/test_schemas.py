@@ -187,8 +187,23 @@ async def test_outcome_by_id_is_mapped_to_the_schema_of_the_active_generation(to
     extended = await client.request_decision(0, [3, 4, 5, 6])
     await client.report_outcomes_by_id(narrow.request_id, "dual")
     await activate_schema(tower, 4, NARROW)
-    with pytest.raises(InputError, match="unknown input 'beams'"):
-        await client.report_outcomes_by_id(extended.request_id, "move")
+    with pytest.raises(InputError, match="'dual'"):
+        await client.report_outcomes_by_id(extended.request_id, "dual")
     async with AsyncTowerClient(tower.socket_path, 30, ignore_unknown=True) as upgraded_client:
         await upgraded_client.report_outcomes_by_id([extended.request_id] * 2, ["dual", "move"])
     assert [(*rows.features.tolist(), *rows.labels) for rows in tower.outcomes] == [([1, 2, 7, 8], 2), ([3, 4], 1)]
+
+
+def create_named_schema(*value_names):
+    return Schema((InputSpec("features", "float32", (len(value_names),), value_names=value_names),), (OLD_CLASSES,))
+
+
+async def test_outcome_by_id_follows_the_names_of_reordered_values(tower, client):
+    await activate_schema(tower, 2, create_named_schema("rsrp", "speed"))
+    first, second = await client.request_decisions(0, [[1, 2], [3, 4]])
+    await activate_schema(tower, 3, create_named_schema("speed", "rsrp"))
+    await client.report_outcomes_by_id(first.request_id, "move")
+    await activate_schema(tower, 4, create_named_schema("speed", "load"))
+    with pytest.raises(InputError, match="lack values of input 'features'"):
+        await client.report_outcomes_by_id(second.request_id, "move")
+    assert [rows.features.tolist() for rows in tower.outcomes] == [[[2, 1]]]

@@ -5,9 +5,9 @@ import dataclasses
 import numpy as np
 
 from cellcascade.core.validation.recent_rows import WeightedRows
-from cellcascade.errors import InputError
-from cellcascade.model.schema import Schema, find_source_input
-from cellcascade.model.spec import DecisionType, Floats, LabelledRows
+from cellcascade.model.schema import Schema
+from cellcascade.model.schema_change import convert_features
+from cellcascade.model.spec import DecisionType, LabelledRows
 from cellcascade.model.training.action_costs import map_classes
 
 
@@ -26,27 +26,6 @@ def convert_rows(rows: WeightedRows, source: Schema, target: Schema) -> tuple[We
                 label_table[decision_type, : len(indices)] = indices
     labels = label_table[rows.rows.decision_types, rows.rows.labels]
     kept = rows[labels >= 0]
-    features = _convert_features(kept.rows.features, source, target)
+    features = convert_features(kept.rows.features, source, target)
     converted = LabelledRows(kept.rows.decision_types, features, labels[labels >= 0].astype(np.uint8))
     return kept, dataclasses.replace(kept, rows=converted)
-
-
-def _convert_features(features: Floats, source: Schema, target: Schema) -> Floats:
-    converted = np.tile(target.default_row, (len(features), 1))
-    for item in target.inputs:
-        other = find_source_input(source.inputs, item, max(len(source.inputs), len(target.inputs)))
-        columns = converted[:, target.column_slices[item.name]]
-        if other is not None:
-            values = features[:, source.column_slices[other.name]]
-            if item.is_prefix_of(other) or other.is_prefix_of(item):
-                width = min(item.column_count, other.column_count)
-                columns[:, :width] = values[:, :width]
-            elif item.is_float_vector and other.is_float_vector:
-                for index, name in enumerate(item.value_names):
-                    if name in other.value_names:
-                        columns[:, index] = values[:, other.value_names.index(name)]
-            else:
-                raise InputError(f"input {item.name!r} is {item} in one pair and {other} in the other")
-        if np.isnan(columns).any():
-            raise InputError(f"the rows lack values of input {item.name!r} that have no default")
-    return converted

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from cellcascade.errors import InputError
 from cellcascade.model.client_schema import ClientSchema
 from cellcascade.model.schema import Schema
+from cellcascade.model.schema_change import convert_features
 from cellcascade.model.spec import LabelledRows
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import MAX_OUTCOME_ID_COUNT
@@ -78,7 +79,7 @@ class OutcomeResolver:
                 elif label >= 0 and index not in block.labels:
                     new_labels[index] = label
             if new_labels:
-                self._add_outcomes(_build_rows(block, schema, client_schema.ignore_unknown, new_labels))
+                self._add_outcomes(_build_rows(block, schema, new_labels))
                 block.labels |= new_labels
                 row_count += len(new_labels)
         if failed_ids:
@@ -111,11 +112,11 @@ class OutcomeResolver:
         return matches
 
 
-def _build_rows(block: Block, schema: Schema, ignore_unknown: bool, labels: dict[int, int]) -> LabelledRows:
-    """`labels` are by row index. After a change of the schema, the inputs are mapped like those of a client."""
+def _build_rows(block: Block, schema: Schema, labels: dict[int, int]) -> LabelledRows:
+    """`labels` are by row index. After a change of the schema, inputs and values are mapped by name."""
     indices = list(labels)
     features = np.frombuffer(block.features, np.float32).reshape(-1, block.schema.column_count)[indices]
     if block.schema.inputs != schema.inputs:
-        features = ClientSchema(ignore_unknown=ignore_unknown).assemble_rows(schema, block.schema.unpack_rows(features))
+        features = convert_features(features, block.schema, schema)
     types = np.frombuffer(block.decision_types, np.uint8)[indices]
     return LabelledRows(types, features, np.array(list(labels.values()), np.uint8))

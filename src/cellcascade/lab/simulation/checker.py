@@ -81,7 +81,7 @@ class SimulationChecker:
                 if (state := self.archive.read_state(self._history.fleet)) and state.next_generation == generation:
                     self._retained_at_proposal[generation] = state.retained
                 in_trial = state.release.released if state and state.trial_baseline else 0
-                self.commands.record_proposal(generation, is_revocable=event["restores"] == in_trial)
+                self.commands.record_proposal(generation, is_revocable=event.get("restores") == in_trial)
             case "generation_committed":
                 if generation in self._committed_numbers:
                     self._add_violation("content_hash", f"generation {generation} was issued again")

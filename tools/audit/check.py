@@ -12,7 +12,7 @@ import check_fleet
 import check_operations
 import numpy as np
 from history import History
-from workload import CLIENTS, REDUCED_PRECISION, mask_client
+from workload import CLIENTS, FALLBACK_MODEL, REDUCED_PRECISION, mask_client
 
 CHECKS = {
     "one_decision": [check_decisions.check_responses],
@@ -36,6 +36,8 @@ CHECKS = {
     "rollback": [check_commands.check_rollback_targets],
     "export": [check_commands.check_exports],
     "delta_show": [check_commands.check_delta_states],
+    "decision_log": [check_commands.check_logged_decisions],
+    "samples": [check_commands.check_samples],
     "settings": [check_operations.check_settings],
     "revocation": [check_operations.check_revocations],
     "key_rotation": [check_operations.check_retired_keys],
@@ -49,6 +51,7 @@ def print_figures(history: History) -> None:
     print("requests:", sum(len(tower.sent) for tower in history.towers.values()))
     print("responses by client:", {client: int(mask_client(rows, client).sum()) for client in CLIENTS})
     print("responses with reduced precision:", np.count_nonzero(rows["flags"] & REDUCED_PRECISION))
+    print("responses of the fallback model:", np.count_nonzero(rows["flags"] & FALLBACK_MODEL))
     for field in ("error", "source", "reason"):
         print(f"responses by {field} code:", dict(enumerate(np.bincount(rows[field]).tolist())))
     print("generations:", dict(Counter(generation.kind for generation in history.generations.values())))
@@ -70,6 +73,9 @@ def print_figures(history: History) -> None:
     print(f"highest link budget ratio: {max(ratio for ratio, _ in check_fleet.measure_links(history).values()):.3f}")
     commands = history.events["command_finished"]
     print("commands by exit status:", dict(Counter(f"{event['words'][0]} {event['status']}" for event in commands)))
+    print(
+        "handovers by success:", dict(Counter(event["has_succeeded"] for event in history.events["handover_attempted"]))
+    )
     print("faults:", dict(Counter(event["kind"] for event in history.events["fault_started"])))
 
 

@@ -12,7 +12,7 @@ import subprocess
 import sys
 import time
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 ROUTER_HOST = "10.0.0.254"
@@ -76,6 +76,9 @@ class Deployment:
     def read_fleet(self) -> dict:
         return tomllib.loads(self.fleet_path.read_text())
 
+    def get_tower(self, tower_id: str) -> dict:
+        return next(tower for tower in self.read_fleet()["towers"] if tower["id"] == tower_id)
+
     def record_event(self, event: str, **fields: object) -> dict:
         record = {"event": event, "monotonic_ns": time.monotonic_ns(), **fields}
         with (self.operator_directory / "faults.jsonl").open("a") as file:
@@ -95,7 +98,7 @@ class Deployment:
         with contextlib.suppress(ValueError):
             output = json.loads(result.stdout)
         if result.returncode or words[0] not in ("status", "generations", "export", "delta"):
-            summary = result.stderr.strip()[-400:] if result.returncode else json.dumps(output)[:200]
+            summary = result.stderr.strip().rpartition("\n")[2] if result.returncode else json.dumps(output)[:200]
             self.print_progress(" ".join(words).replace(f"{self.directory}/", ""), "->", result.returncode, summary)
         fields |= {"words": words, "interrupt_s": interrupt_s, "output": output, "error": result.stderr}
         return self.record_event(
@@ -104,8 +107,8 @@ class Deployment:
 
     def install_node(self, node_id: str) -> None:
         """Copy the node's fleet file and credentials from the deployment directory."""
-        homes = {tower["id"]: tower["hub"] for tower in self.read_fleet()["towers"]}
-        name = "fleet.toml" if node_id[0] == "c" else f"hubs/{homes.get(node_id, node_id[:-1])}.toml"
+        hub_id = self.get_tower(node_id)["hub"] if node_id[0] == "t" else node_id[:-1]
+        name = "fleet.toml" if node_id[0] == "c" else f"hubs/{hub_id}.toml"
         self.install_credentials(node_id)
         shutil.copy(self.fleet_path.parent / name, self.get_path(node_id, "disk/fleet.toml"))
 
@@ -118,25 +121,22 @@ class Deployment:
         with (self.operator_directory / f"{Path(script).stem}.jsonl").open("ab") as output:
             return subprocess.Popen(command, stdout=output, env=os.environ | {"PYTHONPATH": str(Path(__file__).parent)})
 
+    def launch_node(self, node_id: str, *options: str) -> subprocess.Popen:
+        role, record_directory = {"c": "core", "h": "hub", "t": "tower"}[node_id[0]], self.get_record_directory(node_id)
+        paths = {"fleet": "disk/fleet.toml", "data": "disk/data", "credentials": "disk/credentials"}
+        paths["run-directory"] = "run"
+        if role != "tower" or "watermark_directory" in self.get_tower(node_id):
+            paths["watermark-directory"] = "watermark"
+        command = [self.executables.get(node_id, self.executable), role, f"--id={node_id}", *options]
+        command += [f"--{option}={self.get_path(node_id, name)}" for option, name in paths.items()]
+        command += [] if role == "hub" else [f"--archive={record_directory}/archive/{node_id}"]
+        with (record_directory / f"{node_id}.jsonl").open("ab") as log:
+            prefix = self._namespace_prefixes[self.hosts[node_id]]
+            return subprocess.Popen([*prefix, *command], stderr=log, start_new_session=True)
+
     def start_nodes(self, node_ids: Iterable[str]) -> None:
-        fleet = self.read_fleet()
-        volatile_ids = {tower["id"] for tower in fleet["towers"] if "watermark_directory" not in tower}
         for node_id in node_ids:
-            record_directory = self.get_record_directory(node_id)
-            command = [
-                self.executables.get(node_id, self.executable),
-                {"c": "core", "h": "hub", "t": "tower"}[node_id[0]],
-            ]
-            paths = {"fleet": "disk/fleet.toml", "data": "disk/data", "credentials": "disk/credentials"}
-            paths |= {"run-directory": "run"} | (
-                {} if node_id in volatile_ids else {"watermark-directory": "watermark"}
-            )
-            command += [f"--{option}={self.get_path(node_id, name)}" for option, name in paths.items()]
-            command += [f"--id={node_id}"]
-            command += [] if node_id[0] == "h" else [f"--archive={record_directory}/archive/{node_id}"]
-            with (record_directory / f"{node_id}.jsonl").open("ab") as log:
-                prefix = self._namespace_prefixes[self.hosts[node_id]]
-                self.processes[node_id] = subprocess.Popen([*prefix, *command], stderr=log, start_new_session=True)
+            self.processes[node_id] = self.launch_node(node_id)
             self.end_fault(node_id, "kill")
             self.end_fault(node_id, "terminate")
 
@@ -194,7 +194,7 @@ class Deployment:
                     ["cp", "-a", self.get_path(node_id, "disk"), self.get_path(node_id, "image")], check=True
                 )
 
-    def damage_nodes(self, node_ids: list[str], kind: str) -> None:
+    def damage_nodes(self, node_ids: Collection[str], kind: str) -> None:
         """Kill the nodes. Each `kind` but `kill` clears the run directory: `reboot`, `wipe`, `image`, `destroy`."""
         self.stop_nodes(node_ids)
         lost_names = {"kill": [], "reboot": ["run"], "wipe": ["run", "disk/data"]}.get(

@@ -11,6 +11,7 @@ from cellcascade.link.datagram.frames import Demand
 from tests.telemetry.support import build_fleet
 
 IDLE, SYNCING = Demand(0, 0, False), Demand(0, 0, True)
+LIGHT = Demand(15_000, 20_000, False)
 NORMAL, SATURATED = Demand(20_000, 25_000, False), Demand(200_000, 200_000, False)
 
 
@@ -37,7 +38,7 @@ def test_saturated_guests_take_nothing_from_saturated_home_towers(access_budget_
 
 def test_escalations_of_guests_precede_the_transfers_of_home_towers_which_precede_those_of_guests():
     plan = create_plan(20)
-    assert allocate_credit(plan, SYNCING, NORMAL)[1] + GUEST_RATE_BYTES_PER_S == pytest.approx(68_500, rel=1e-3)
+    assert allocate_credit(plan, SYNCING, LIGHT)[1] + GUEST_RATE_BYTES_PER_S == pytest.approx(56_000, rel=1e-3)
     assert allocate_credit(plan, SYNCING, SYNCING)[1] == pytest.approx(0, abs=1)
     assert allocate_credit(plan, IDLE, SYNCING)[1] > 50_000
 

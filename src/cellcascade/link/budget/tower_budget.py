@@ -1,5 +1,6 @@
 """How the budgets of a tower's link and of its hub's access link are divided."""
 
+import functools
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import NamedTuple
@@ -91,10 +92,13 @@ class Entitlement(NamedTuple):
 
     rate: float = 0.0
     burst_bytes: int = 0
+    is_guaranteed: bool = False
+    """Whether the tower has all but the lent part without credit. It then needs none while it is quiet."""
     control_rate: float = 0.0
     """Control traffic takes this much from escalations, if its share is less."""
 
 
+@functools.lru_cache(maxsize=64)
 def compute_class_limits(settings: LinkSettings, rate: float, entitlement: Entitlement) -> tuple[ClassLimits, float]:
     """Return the limits and the nominal rate of a LinkBudget that carries `rate` in total.
 
@@ -165,7 +169,11 @@ def plan_access_link(fleet: Fleet, hub: Hub) -> AccessPlan:
     kept_share = min((1 - GUEST_ACCESS_SHARE) * access_rate / max(sum(entitled_rates.values()), 1), 1)
     guaranteed = {tower_id: kept_share * rate for tower_id, rate in entitled_rates.items()}
     burst_s = LENDING_BURST_S * (1 - kept_share)
-    entitlements = {key: Entitlement(rate, int(burst_s * rate)) for key, rate in entitled_rates.items() if guest_rates}
+    entitlements = {
+        key: Entitlement(rate, int(burst_s * rate), not is_oversubscribed)
+        for key, rate in entitled_rates.items()
+        if guest_rates
+    }
     guest_pool_rate = min(access_rate - sum(guaranteed.values()), sum(guest_rates.values()))
     if is_oversubscribed:
         guaranteed = {key: min(rate, GUARANTEED_ACCESS_SHARE * equal_rate) for key, rate in home_rates.items()}

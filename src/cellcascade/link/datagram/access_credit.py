@@ -8,8 +8,8 @@ from cellcascade.link.budget.credit import ESCALATION_HEADROOM
 from cellcascade.link.budget.tower_budget import (
     CREDIT_LEASE_S,
     ESCALATION_SHARE,
-    GUEST_CONTROL_BYTES_PER_S,
     GUEST_LEASE_S,
+    GUEST_RATE_BYTES_PER_S,
     AccessPlan,
     BudgetPart,
     Entitlement,
@@ -44,7 +44,7 @@ class AccessCredit:
         self._home = home
         self._standby: AccessCredit | None = None
         self._entitlement = Entitlement()
-        self._has_burst = False
+        self._is_lending = self._has_burst = False
         self.budget_part = BudgetPart.WHOLE
         self.mean_demand = self.peak_demand = 0.0
         self._sampled_bytes, self._sampled_s = 0, -math.inf
@@ -55,6 +55,7 @@ class AccessCredit:
         """`plan` is that of the home hub."""
         self._guaranteed_rate, self.link_rate = plan.guaranteed_rates[tower_id], plan.link_rates[tower_id]
         self._entitlement = plan.entitlements.get(tower_id, Entitlement())
+        self._scheduler.demand_sample_s = -math.inf if self._entitlement.rate else math.inf
         if self._standby:
             self._standby.link_rate = self.link_rate
 
@@ -66,7 +67,11 @@ class AccessCredit:
     def is_needed(self, now_s: float) -> bool:
         if self._home:
             return self._scheduler.is_active(now_s) or not self._home._scheduler.is_hub_reachable(now_s)
-        return self._guaranteed_rate < self.link_rate
+        is_busy = self._scheduler.sync_call_count > 0 or self._is_near_limit(self._guaranteed_rate)
+        return self._guaranteed_rate < self.link_rate and (is_busy or not self._entitlement.is_guaranteed)
+
+    def _is_near_limit(self, rate: float) -> bool:
+        return ESCALATION_HEADROOM * self.peak_demand > ESCALATION_SHARE * rate
 
     def adopt_home_demand(self) -> None:
         """A standby that becomes active will get about the rows that the home hub has had."""
@@ -83,16 +88,15 @@ class AccessCredit:
         self.mean_demand += 0.1 * (demand_bytes / HEARTBEAT_INTERVAL_S - self.mean_demand)
         self.peak_demand = max(demand_bytes / HEARTBEAT_INTERVAL_S, 0.9 * self.peak_demand)
 
-    def sample_urgency(self, now_s: float) -> bool:
-        """Return whether heartbeats are due after RENEWAL_INTERVAL_S. A home tower's then report its present demand."""
-        if self._home:
-            return self._scheduler.is_active(now_s)
+    def sample_demand(self, now_s: float) -> bool:
+        """Follow a jump of a home tower's demand. Return whether it should ask for the credit that it has lent."""
         demand_bytes = self._scheduler.escalation_demand_bytes
         demand = (demand_bytes - self._sampled_bytes) / max(now_s - self._sampled_s, RENEWAL_INTERVAL_S)
         self._sampled_bytes, self._sampled_s = demand_bytes, now_s
+        self._scheduler.demand_sample_s = now_s + RENEWAL_INTERVAL_S
         if demand > _DEMAND_JUMP_FACTOR * self.peak_demand:
             self.peak_demand = demand
-        return ESCALATION_HEADROOM * self.peak_demand > ESCALATION_SHARE * self._scheduler.budget.rate_bytes_per_s
+        return self._is_lending and self._is_near_limit(self._scheduler.budget.rate_bytes_per_s)
 
     def update_rate(self, now_s: float) -> bool:
         """Use the leases that stay valid until the next call. Return whether it is due after RENEWAL_INTERVAL_S.
@@ -112,11 +116,11 @@ class AccessCredit:
         rate, entitlement = min(self.link_rate, rate), self._entitlement
         if self._home:  # A guest's escalations may use the idle share of transfers.
             entitled_rate = 0.0 if scheduler.sync_call_count else self.link_rate
-            entitlement = Entitlement(entitled_rate, control_rate=min(GUEST_CONTROL_BYTES_PER_S, rate / 3))
+            entitlement = Entitlement(entitled_rate, control_rate=min(GUEST_RATE_BYTES_PER_S, rate / 3))
         limits, nominal_rate = compute_class_limits(scheduler.settings, rate, entitlement._replace(burst_bytes=0))
-        is_lending = round(nominal_rate) < round(self._entitlement.rate)
+        self._is_lending = round(nominal_rate) < round(self._entitlement.rate)
         # A window may have begun with the burst, so the tower pays for it until a full bucket has given it back.
-        self._has_burst = is_lending or (
+        self._has_burst = self._is_lending or (
             self._has_burst and not scheduler.budget.is_full(TrafficClass.ESCALATION, now_s)
         )
         if self._has_burst:
@@ -126,4 +130,4 @@ class AccessCredit:
             paid_rate = rate - entitlement.burst_bytes / BUDGET_WINDOW_S
             limits, nominal_rate = compute_class_limits(scheduler.settings, paid_rate, Entitlement())
         scheduler.budget.set_limits(select_budget_part(limits, self.budget_part), nominal_rate, now_s)
-        return needs_renewal or is_lending
+        return needs_renewal

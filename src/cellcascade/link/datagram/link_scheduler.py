@@ -70,6 +70,9 @@ class LinkScheduler:
         """The scheduler of the tower's other hub. It has no machines while the tower has no standby."""
         self.on_activation: Callable[[], None] = lambda: None
         """Called when rows or a transfer start on this path after a pause."""
+        self.on_demand_sample: Callable[[float], None] = lambda now_s: None
+        self.demand_sample_s = math.inf
+        """The first rows after this time call `on_demand_sample`, which therefore costs no wake-up."""
         self.fragment_time_s = math.inf
         """How long a fragment of a call may occupy the link. It is part of the escalator's schedule."""
         self.escalation_demand_bytes = 0
@@ -166,6 +169,8 @@ class LinkScheduler:
             self.on_activation()
         self.escalation_demand_bytes += wire_bytes
         self._escalating_until_s = now_s + ESCALATION_IDLE_TIMEOUT_S
+        if now_s >= self.demand_sample_s:
+            self.on_demand_sample(now_s)
 
     def start_transfer(self, now_s: float) -> None:
         """Count a sync call. The caller decrements `sync_call_count` when it ends."""

@@ -74,6 +74,7 @@ class SessionManager:
         self._budget_waiter_count = 0
         if home:
             home._standby, scheduler.on_activation = self, self._request_credit
+        scheduler.on_demand_sample = self._reclaim_credit
         self._apply_fleet()
 
     async def run(self) -> None:
@@ -127,10 +128,18 @@ class SessionManager:
             self._send_heartbeat(machine, time.monotonic())
 
     def _renew_credit(self) -> None:
-        """These heartbeats are additional, so they wait for the calls that need control budget."""
         now_s, self._is_renewal_scheduled = time.monotonic(), False
         self._update_rate(now_s)
-        if self.credit.sample_urgency(now_s) and now_s > self._scheduler.control_blocked_s + HEARTBEAT_INTERVAL_S:
+        if self._scheduler.is_active(now_s):
+            self._send_extra_heartbeats(now_s)
+
+    def _reclaim_credit(self, now_s: float) -> None:
+        if self.credit.sample_demand(now_s):
+            self._send_extra_heartbeats(now_s)
+
+    def _send_extra_heartbeats(self, now_s: float) -> None:
+        """They give way to the calls that wait for control budget."""
+        if now_s > self._scheduler.control_blocked_s + HEARTBEAT_INTERVAL_S:
             for machine in self._scheduler.machines.values():
                 is_due = now_s > machine.heartbeat_sent_s + RENEWAL_INTERVAL_S / 2
                 if is_due and machine.is_responsive(now_s) and machine.missed_heartbeat_count < REKEY_MISSED_HEARTBEATS:

@@ -58,7 +58,7 @@ def format_records(records: list[DecisionRecord], zone: tzinfo | None) -> str:
     return format_table(rows)
 
 
-def format_csv(records: list[DecisionRecord], zone: tzinfo | None, has_inputs: bool) -> str:
+def format_csv(records: list[DecisionRecord], zone: tzinfo | None, has_inputs: bool) -> bytes:
     """The prefixes of the columns keep users' names apart from each other and from formulas."""
     rows = []
     for record in records:
@@ -79,7 +79,7 @@ def format_csv(records: list[DecisionRecord], zone: tzinfo | None, has_inputs: b
     writer.writeheader()
     writer.writerows(rows)
     content = text.getvalue()
-    return content if content.isascii() else f"\ufeff{content}"  # Excel reads UTF-8 only after a byte order mark.
+    return content.encode("ascii" if content.isascii() else "utf-8-sig")  # Excel needs the byte order mark.
 
 
 def list_notes(

@@ -72,8 +72,10 @@ def show_decisions(
         notes += _replay_records(records, generation, fleet, credentials)
     if as_json:
         print_json(build_json_records(records, zone, has_inputs))
+    elif as_csv:
+        typer.echo(format_csv(records, zone, has_inputs), nl=False)
     else:
-        print(format_csv(records, zone, has_inputs) if as_csv else f"{format_records(records, zone)}\n", end="")
+        print(format_records(records, zone))
     for note in notes:
         typer.echo(f"note: {remove_control_characters(note)}", err=True)
 

@@ -54,3 +54,20 @@ def test_exception_in_any_process_ends_the_run():
     loop.create_process().spawn_task(violate_invariant())
     with pytest.raises(AssertionError, match="invariant"):
         loop.run_coroutine(asyncio.sleep(10))
+
+
+def test_run_ends_although_a_cancelled_task_starts_a_process():
+    loop, started_tasks = VirtualLoop(0), []
+
+    async def start_process_when_cancelled():
+        try:
+            await asyncio.sleep(100)
+        finally:
+            started_tasks.append(loop.create_process().spawn_task(asyncio.sleep(100)))
+
+    async def run_main():
+        loop.create_process().spawn_task(start_process_when_cancelled())
+        await asyncio.sleep(1)
+
+    loop.run_coroutine(run_main())
+    assert started_tasks[0].cancelled()

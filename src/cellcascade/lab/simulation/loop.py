@@ -61,9 +61,9 @@ class VirtualLoop(asyncio.BaseEventLoop):
             return task.result()
         finally:
             try:
-                for process in self._processes:
-                    process.kill()
                 while any(process.tasks for process in self._processes):
+                    for process in self._processes:  # A cancelled fault restarts the nodes that it has stopped.
+                        process.kill()
                     self._run_instant()
             finally:
                 asyncio._set_running_loop(None)

@@ -19,6 +19,7 @@ from workload import CLASS_COUNT, DECISION_TYPES, FEATURE_COUNT, ROLES, build_ro
 
 PAIR_COUNT = 3
 """The last pair has had almost no training, so the core or a trial should reject it."""
+FLOAT32_OPTION = "--tower-precision=float32"
 TIMEOUT_S = 120
 MAX_DURATION_S = 10**6
 
@@ -53,6 +54,8 @@ class Driver(Deployment):
         self.status: dict = {}
         self.is_degraded = False
         """While true, any command may fail, and one that fails may still take effect."""
+        self.is_forced = False
+        """While true, the core may lack the commands that only excluded hubs store."""
         self.backup_paths: list[Path] = []
         self.exports: list[dict] = []
         self.revoked_credentials: list[Path] = []
@@ -74,7 +77,11 @@ class Driver(Deployment):
         if self.is_degraded and expected_status == 0:
             expected_status = None
         result = super().run_command(
-            *arguments, expected_status=expected_status, is_degraded=self.is_degraded, **fields
+            *arguments,
+            expected_status=expected_status,
+            is_degraded=self.is_degraded,
+            is_forced=self.is_forced,
+            **fields,
         )
         if arguments[0] == "fleet":
             (self.directory / "record" / "fleet.toml").write_text(self.fleet_path.read_text())
@@ -158,6 +165,7 @@ class Driver(Deployment):
                 "[deltas]\ntakeover_delay_s = 3.0\nmax_retry_delay_s = 2.0\n"
                 "[release]\ngeneration_period_s = 5.0\ncanary_share = 0.05\nretained_generations = 12\n"
             )
+            file.write("" if self.options.old_executable else "[decision_log]\nstore_inputs = true\n")
         self.run_command("fleet", "split", expected_status=0)
         self.train_pairs()
         self.start_recorder("record_traffic.py")
@@ -166,7 +174,9 @@ class Driver(Deployment):
             self.install_node(node_id)
         self.start_nodes(self.list_node_ids())
         files = [f"--{role}={self.operator_directory}/files/pair0/{role}.safetensors" for role in ROLES]
-        self.wait_until("the first publish succeeds", lambda: self.run_command("publish", *files)["status"] == 0)
+        self.wait_until(
+            "the first publish succeeds", lambda: self.run_command("publish", *files, FLOAT32_OPTION)["status"] == 0
+        )
         self.wait_for_fleet()
         self.start_clients()
         self.save_images(self.list_node_ids())
@@ -180,7 +190,13 @@ class Driver(Deployment):
         (directory / "rows.csv").write_text("\n".join(lines) + "\n")
         for index in range(PAIR_COUNT):
             pair_directory, step_count = directory / f"pair{index}", 8 if index == PAIR_COUNT - 1 else 400
-            options = ["--tower-features=16", "--hub-widths=64", f"--steps={step_count}", f"--seed={index}"]
+            options = [
+                "--tower-features=16",
+                "--hub-widths=64",
+                f"--tower-widths={self.options.tower_widths}",
+                f"--steps={step_count}",
+                f"--seed={index}",
+            ]
             self.run_command("train", f"--rows={directory}/rows.csv", *options, f"--output={pair_directory}")
             for role in ROLES:
                 for decision_type, name in enumerate(DECISION_TYPES):
@@ -193,6 +209,7 @@ class Driver(Deployment):
 
         sockets = [f"{self.get_path(key, 'run')}/{key}.sock" for key in self.tower_ids]
         rates = [f"{path}={self.options.rows_per_s}" for path in sockets]
+        rates += [] if self.options.old_executable else ["--outcome-ids"]
         self.native_recorder = self.start_recorder(
             "record_decisions.py", *rates, *list_options("t1"), "--settle-s=1000"
         )

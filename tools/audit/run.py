@@ -13,8 +13,9 @@ from fault_steps import FAULT_STEPS, upgrade_fleet
 from fleet_steps import FLEET_STEPS
 from history import History
 from model_steps import MODEL_STEPS, query_core, run_random_steps
+from tower_steps import TOWER_STEPS
 
-STEP_GROUPS = {"models": MODEL_STEPS, "fleet": FLEET_STEPS, "faults": FAULT_STEPS}
+STEP_GROUPS = {"models": MODEL_STEPS, "fleet": FLEET_STEPS, "towers": TOWER_STEPS, "faults": FAULT_STEPS}
 
 
 def parse_options() -> argparse.Namespace:
@@ -23,11 +24,13 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--duration-s", type=float, default=600, help="no step starts after this time")
     parser.add_argument("--steps", nargs="+", choices=STEP_GROUPS, default=list(STEP_GROUPS))
+    parser.add_argument("--frequent", nargs="+", default=[], metavar="STEP", help="run these steps 5 times as often")
     parser.add_argument("--model-step-count", type=int, default=4, help="for each step of another group")
     parser.add_argument("--hubs", type=int, default=3)
     parser.add_argument("--towers", type=int, default=6, help="from 20 on, generations have a canary")
     parser.add_argument("--single-site", action="store_true")
     parser.add_argument("--rows-per-s", type=float, default=100, help="for each tower")
+    parser.add_argument("--tower-widths", default="64", help="as for `cellcascade train`")
     parser.add_argument("--tower-budget-mbps", type=float, default=2.0)
     parser.add_argument("--executable", default="cellcascade")
     parser.add_argument("--old-executable", help="start with this release, and upgrade first")
@@ -62,7 +65,9 @@ def main() -> None:
         end_s = time.monotonic() + options.duration_s
         while time.monotonic() < end_s:
             for name in driver.random.sample(options.steps, len(options.steps)):
-                run_random_steps(driver, STEP_GROUPS[name], options.model_step_count if name == "models" else 1)
+                steps = STEP_GROUPS[name].copy()
+                steps |= {step: 5 * weight for step, weight in steps.items() if step.__name__ in options.frequent}
+                run_random_steps(driver, steps, options.model_step_count if name == "models" else 1)
         finish_learning(driver)
     except TimeoutError as error:
         driver.print_progress(error, driver.run_command("status")["output"])

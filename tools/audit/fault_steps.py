@@ -15,7 +15,8 @@ from fleet_steps import (
     rotate_key,
     start_empty_machines,
 )
-from model_steps import MODEL_STEPS, run_random_steps, try_revoked_credentials
+from model_steps import MODEL_STEPS, publish_models, roll_back, run_random_steps, try_revoked_credentials
+from tower_steps import TOWER_STEPS, hand_over_tower
 
 DISK_FAULTS = ["kill", "reboot", "wipe", "image"]
 
@@ -96,13 +97,33 @@ def lose_core(driver: Driver) -> None:
     driver.wait_until("the core commits", driver.read_status)
     driver.wait_for_recovery(driver.core_ids if kind != "kill" else [], start_ns)
     if "commands_lost" in str(driver.status["problems"]):
-        driver.print_progress(driver.run_command("status", "commands_lost")["output"]["cores"])
+        driver.print_progress(driver.status["problems"])
         driver.run_command("validation", "clear")
 
 
 def lose_core_alone(driver: Driver) -> None:
     with degrade_fleet(driver):
         lose_core(driver)
+
+
+def exclude_hubs(driver: Driver) -> None:
+    """Confirm commands without one hub, and then recover an empty or restored core from only that hub."""
+    kept_id, *other_ids = driver.random.sample(driver.hub_ids, len(driver.hub_ids))
+    with degrade_fleet(driver):
+        with driver.partition_nodes(driver.list_machine_ids(kept_id), driver.core_ids):
+            run_random_steps(driver, MODEL_STEPS, 3)
+            driver.damage_nodes(driver.core_ids, kind := driver.random.choice(["wipe", "image"]))
+        driver.record_event("core_lost", kind=kind)
+        driver.is_forced = True
+        with driver.partition_nodes(driver.list_machine_ids(*other_ids), driver.core_ids):
+            start_damaged_nodes(driver, driver.core_ids, kind)
+            push_to_restored_core(driver, kind)
+            driver.wait_until("exclude succeeds", lambda: driver.run_command("exclude", *other_ids)["status"] == 0)
+            driver.wait_until("the core commits", driver.read_status)
+            run_random_steps(driver, MODEL_STEPS, driver.random.randrange(3))
+        driver.wait_for_fleet()
+        time.sleep(20)
+        driver.is_forced = False
 
 
 def lose_power(driver: Driver) -> None:
@@ -137,6 +158,10 @@ def lose_hub_site(driver: Driver) -> None:
     kind = random.choice(["kill", "reboot", "partition", "one_way", "uplink", "pause", "image", "destroy", "destroy"])
     machine_ids, has_quorum = driver.list_machine_ids(hub_id), len(driver.hub_ids) > 2
     keeps_disks = kind not in ("image", "destroy")
+    if not keeps_disks and random.random() < 0.6:  # The hub then has unfolded deltas, perhaps of replaced lineages.
+        driver.run_command("pause", expected_status=0)
+        time.sleep(6)
+        run_random_steps(driver, {publish_models: 2, roll_back: 2, move_towers: 1, rotate_key: 1}, random.randrange(3))
     driver.print_progress(kind, hub_id)
     with degrade_fleet(driver), contextlib.ExitStack() as faults:
         if kind in ("partition", "one_way", "uplink"):
@@ -154,7 +179,7 @@ def lose_hub_site(driver: Driver) -> None:
             time.sleep(1)
             driver.record_event("service_expected", name=f"{kind} of {hub_id}", duration_s=5)
             time.sleep(5)
-            run_random_steps(driver, MODEL_STEPS, random.randrange(4))
+            run_random_steps(driver, MODEL_STEPS | TOWER_STEPS, random.randrange(4))
             damage_towers(driver, DISK_FAULTS if keeps_disks and not driver.has_outdated_images else ["reboot"])
         if loses_site:
             driver.start_nodes(site_ids)
@@ -169,7 +194,8 @@ def lose_hub_site(driver: Driver) -> None:
                 push_setting(driver)
             elif action < 0.55 and kind == "destroy":
                 hosts = [f"--host={driver.create_host(machine_id)}" for machine_id in machine_ids]
-                change_fleet(driver, "move-hub", hub_id, *hosts, "--push")
+                driver.has_outdated_images = True  # A tower with an open move to that hub cannot confirm the push yet.
+                driver.run_command("fleet", "move-hub", hub_id, *hosts, "--push")
             elif action < 0.8 and kind == "destroy" and has_quorum:
                 change_fleet(driver, "retire-hub", hub_id, "--destroyed")
                 driver.hub_ids.remove(hub_id)
@@ -217,7 +243,8 @@ def restore_towers_offline(driver: Driver) -> None:
         driver.start_nodes(restored_ids + driver.tower_ids)
         other_ids = driver.list_machine_ids(random.choice(driver.hub_ids))
         with driver.partition_nodes(other_ids, driver.list_node_ids()):
-            time.sleep(10)
+            time.sleep(6)
+            hand_over_tower(driver)
             driver.start_nodes(driver.core_ids)
             time.sleep(10)
         push_to_restored_core(driver, kind)
@@ -251,6 +278,7 @@ def upgrade_fleet(driver: Driver) -> None:
     while driver.run_command("pause", expected_status=0) and driver.read_status()["core"]["release"]["canary"]:
         driver.run_command("resume", expected_status=0)
     driver.wait_for_fleet()
+    retained_numbers = [row["number"] for row in driver.run_command("generations")["output"] if row["retained"]]
     shutil.copy(driver.fleet_path, old_fleet_path := driver.fleet_path.with_name("old-fleet.toml"))
     driver.executable = driver.options.executable
     change_fleet(driver, "migrate")
@@ -267,7 +295,7 @@ def upgrade_fleet(driver: Driver) -> None:
             driver.wait_until(f"{node_id} logs {event}", lambda: driver.has_logged(node_id, event, start_ns))  # noqa: B023
             time.sleep(10 if node_id in driver.core_ids else 0)
             if node_id != driver.core_ids[0] and random.random() < 0.3:
-                driver.run_command("rollback", "--fleet", old_fleet_path)
+                driver.run_command("rollback", "--fleet", old_fleet_path, "--to", random.choice(retained_numbers))
             if random.random() < 0.35:
                 hub_machine_ids = driver.list_machine_ids(random.choice(driver.hub_ids))
                 node_ids = random.choice(
@@ -291,6 +319,7 @@ FAULT_STEPS = {
     disturb_command: 5,
     restore_towers_offline: 2.5,
     lose_towers: 2,
+    exclude_hubs: 2,
     isolate_core_site: 1,
     lose_power: 0.5,
     restart_nodes: 0.5,

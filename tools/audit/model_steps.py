@@ -3,7 +3,7 @@
 import json
 import time
 
-from driver import PAIR_COUNT, Driver
+from driver import FLOAT32_OPTION, PAIR_COUNT, Driver
 from workload import CLASS_COUNT, DECISION_TYPES, ROLES
 
 
@@ -42,6 +42,7 @@ def publish_models(driver: Driver) -> None:
     shares = {"--skip-canary": 0.35, "--skip-validation": 0.5, "--allow-stale-export": 0 if is_old else 0.15}
     shares[f"--calibration-rows={files}/rows.csv"] = 0.4
     words += [option for option, share in shares.items() if random.random() < share]
+    words += [FLOAT32_OPTION] if "tower" in roles else []
     driver.run_command("publish", *words, sources=sources, costs=costs)
 
 
@@ -91,12 +92,17 @@ def query_core(driver: Driver) -> None:
     if delta_ids := [json.loads(line)["delta_id"] for line in lines if '"delta_sealed"' in line]:
         for delta_id in (delta_ids[-1], driver.random.choice(delta_ids)):
             driver.run_command("delta", "show", delta_id, expected_status=0)
+    if driver.executable != driver.options.old_executable:
+        driver.run_command("samples", "export", driver.create_path("samples"))
     try_revoked_credentials(driver)
 
 
 def try_revoked_credentials(driver: Driver) -> None:
     for path in driver.revoked_credentials[-2:]:
-        driver.run_command("generations", "--credentials", path, expected_status=2)
+        output_path = driver.create_path("refused")
+        commands = [["status"], ["decisions", "t1"], ["samples", "export", output_path], ["backup", output_path]]
+        commands += [["export", "--output", output_path], ["pause"], ["rollback"]]
+        driver.run_command(*driver.random.choice(commands), "--credentials", path, expected_status=2)
 
 
 def wait_for_learning(driver: Driver) -> None:

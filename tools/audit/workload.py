@@ -16,6 +16,7 @@ POOL_ROW_COUNT = 2039
 _FEATURES = ("features", "<f4", FEATURE_COUNT)
 REQUEST = np.dtype([("id", "<u8"), ("issued_ns", "<i8"), ("type", "u1"), ("reserved", "V3"), _FEATURES])
 OUTCOME = np.dtype([("type", "u1"), ("label", "u1"), ("reserved", "V2"), _FEATURES])
+OUTCOME_BY_ID = np.dtype([("id", "<u8"), ("label", "u1"), ("reserved", "V7")])
 SENT = np.dtype([("id", "<u8"), ("issued_ns", "<i8"), ("send_lag_us", "<i4")])
 RECEIVED = np.dtype(
     [("received_ns", "<i8"), ("id", "<u8"), ("generation", "<u4"), ("confidence", "<f4")]
@@ -23,8 +24,9 @@ RECEIVED = np.dtype(
     + [("class_count", "<u2"), ("flags", "<u2"), ("probabilities", "<f4", CLASS_COUNT)]
 )
 LOCAL, ESCALATED, FALLBACK = 1, 2, 3
-NOT_READY = 1
-PROVISIONAL, REDUCED_PRECISION = 1, 2
+SOURCES = ("", "local", "escalated", "local_fallback")
+NOT_READY, OVERLOADED = 1, 6
+PROVISIONAL, REDUCED_PRECISION, FALLBACK_MODEL = 1, 2, 4
 CLIENTS = ("native", "http", "python")
 _CLIENT_SHIFT = 56
 

@@ -54,7 +54,7 @@ class LoggingTower:
         records["generation"], records["source"], records["class_count"] = 1, Source.LOCAL, CLASS_COUNT
         records["probabilities"], records["action"][::50] = np.abs(features[:, :CLASS_COUNT]), 1
         records["source"][1::20], records["reason"][1::20] = Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE
-        self.history.add_answers(MODEL, records.tobytes(), [(0, 0, 0, row.tobytes()) for row in features])
+        self.history.add_answers(MODEL, records.tobytes(), bytes(row_count), features.tobytes())
         self.time_s, self.next_id = self.time_s + 1, request_ids.stop
         return request_ids
 

@@ -4,6 +4,7 @@ import contextvars
 import math
 from collections import defaultdict
 from collections.abc import Callable
+from itertools import compress
 from operator import itemgetter
 
 import numpy as np
@@ -118,10 +119,16 @@ class Decider:
         self.call_time_s += 1e-5 if call_time_s > self.call_time_s else -1e-5
         self.queue.record_call(len(requests), call_time_s)
         answers = self._run_without_warnings(model.gate.answer_rows, logits, decision_types, features)
-        start, decision_count, previous_count = 0, 0, len(uncertain_rows)
+        start, records, previous_count = 0, [], len(uncertain_rows)
         for chunk in chunks:
-            decision_count += self._deliver_answers(chunk, answers[start : start + len(chunk[3])], uncertain_rows)
+            records += self._deliver_answers(chunk, answers[start : start + len(chunk[3])], uncertain_rows)
             start += len(chunk[3])
+        if (decision_count := len(records)) < len(requests):
+            is_answered = ~np.isnan([answer[1] for answer in answers])
+            answered_types = bytes(compress(decision_types, is_answered))
+            self._history.add_answers(model, b"".join(records), answered_types, features[is_answered].tobytes())
+        else:
+            self._history.add_answers(model, b"".join(records), decision_types, data)
         metrics, uncertain_count = self._metrics, len(uncertain_rows) - previous_count
         metrics["decisions_total"] += decision_count
         metrics["low_confidence_total"] += uncertain_count
@@ -131,8 +138,10 @@ class Decider:
             metrics["generation_low_confidence"] += uncertain_count
             self._recent_rows.add_batch(decision_types, data, bytes(map(_get_low_confidence_flag, answers)))
 
-    def _deliver_answers(self, chunk: Chunk, answers: list[TowerAnswer], uncertain_rows: list[UncertainRow]) -> int:
-        """Send the final and the provisional records of `chunk` in one write, and return their number."""
+    def _deliver_answers(
+        self, chunk: Chunk, answers: list[TowerAnswer], uncertain_rows: list[UncertainRow]
+    ) -> list[bytes]:
+        """Send the final and the provisional records of `chunk` in one write, and return them."""
         model, sink, (earliest_ns, arrival_ns), requests = chunk
         generation, class_counts, width = model.generation, model.class_counts, model.gate.class_count
         pack, records, metrics = get_decision_struct(width).pack, [], self._metrics
@@ -166,11 +175,8 @@ class Decider:
             count = class_counts[decision_type]
             records.append(pack(request_id, generation, confidence, 0, source, reason, action, count, flags, *values))
         if records:
-            sink(width, payload := b"".join(records))
-            if len(records) < len(requests):
-                requests = [item for item, answer in zip(requests, answers, strict=True) if not math.isnan(answer[1])]
-            self._history.add_answers(model, payload, requests)
-        return len(records)
+            sink(width, b"".join(records))
+        return records
 
     def _remove_unknown_types(self, chunk: Chunk) -> list[Request]:
         model, sink, _, requests = chunk

@@ -5,8 +5,7 @@ import math
 import struct
 from array import array
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
-from operator import itemgetter
+from collections.abc import Callable, Iterator
 
 import msgspec
 import numpy as np
@@ -16,7 +15,6 @@ from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import Records, get_decision_dtype
 from cellcascade.protocol.labelling import split_records
-from cellcascade.tower.decisions.request_queue import Request
 from cellcascade.tower.row import UncertainRow
 
 SEAL_INTERVAL_S = 1.0
@@ -24,10 +22,9 @@ AMBIGUOUS = -1
 _MIN_PEAK_DECISIONS_PER_S = 2000
 _PEAK_MARGIN = 2
 """Above this multiple of the tower's peak rate, the window gets shorter, which bounds its memory."""
-_MAX_NEW_ANSWER_COUNT = 16
-"""One pass copies this many model calls, in about 0.2 ms."""
+_MAX_NEW_BYTES = 1 << 18
+"""Limits the inputs that one pass copies, and so the time for which it occupies the event loop."""
 _pack_time = struct.Struct("<q").pack
-_get_decision_type, _get_features = itemgetter(2), itemgetter(3)
 
 
 class Block(msgspec.Struct, dict=True, eq=False):
@@ -73,17 +70,19 @@ class DecisionHistory:
     def __init__(self, context: NodeContext) -> None:
         self.on_sealed: Callable[[Block], None] = lambda block: None
         self._context = context
-        self._new_answers: list[tuple[ServedModel, bytes, Sequence[Request], float]] = []
+        self._new_answers: list[tuple[ServedModel, bytes, bytes, bytes, float]] = []
+        self._new_bytes = 0
         self._new_final_records: list[tuple[UncertainRow, bytes, float]] = []
         self._blocks = deque[Block]()
         self._open_blocks: dict[tuple[ServedModel, bool], Block] = {}
         self._is_running = False
 
-    def add_answers(self, model: ServedModel, records: bytes, requests: Sequence[Request]) -> None:
-        """Record the first answers to `requests`, final or provisional. `records` has one for each, in order."""
-        if self._is_running:
-            self._new_answers.append((model, records, requests, self._context.get_unix_time_s()))
-            if len(self._new_answers) >= _MAX_NEW_ANSWER_COUNT:
+    def add_answers(self, model: ServedModel, records: bytes, decision_types: bytes, features: bytes) -> None:
+        """Record the first answers, final or provisional, to the rows of one model call."""
+        if self._is_running and records:
+            self._new_answers.append((model, records, decision_types, features, self._context.get_unix_time_s()))
+            self._new_bytes += len(features)
+            if self._new_bytes > _MAX_NEW_BYTES:
                 self.list_blocks()
 
     def add_final_record(self, row: UncertainRow, record: bytes) -> None:
@@ -95,12 +94,12 @@ class DecisionHistory:
 
         New rows are copied here, because a copy after each model call has cold CPU caches (journal/decision-log.md).
         """
-        for model, records, requests, time_s in self._new_answers:
+        for model, records, decision_types, features, time_s in self._new_answers:
             block = self._get_open_block(model, is_final=False)
             block.records += records
-            block.decision_types.extend(map(_get_decision_type, requests))
-            block.features += b"".join(map(_get_features, requests))
-            block.times_ms += _pack_time(int(1000 * time_s)) * len(requests)
+            block.decision_types += decision_types
+            block.features += features
+            block.times_ms += _pack_time(int(1000 * time_s)) * len(decision_types)
         for row, record, time_s in self._new_final_records:
             block = self._get_open_block(row.model, is_final=True)
             block.records += record
@@ -109,6 +108,7 @@ class DecisionHistory:
             block.times_ms += _pack_time(int(1000 * time_s))
             values = row.model_probabilities or (*row.probabilities, *[math.nan] * block.width)
             block.model_probabilities += array("f", values)
+        self._new_bytes = 0
         self._new_answers.clear()
         self._new_final_records.clear()
         return self._blocks

@@ -87,7 +87,7 @@ class Shedder:
         for sink, group in groupby(chunks, itemgetter(1)):
             if part := payload[start : (start := start + count_rows(group) * records.itemsize)]:
                 sink(width, part)
-        self._history.add_answers(model, payload, requests)
+        self._history.add_answers(model, payload, types.tobytes(), features.tobytes())
         for index, count in enumerate(np.bincount(actions * len(ACTION_KEYS) + types).tolist()):
             if count:
                 action, decision_type = divmod(index, len(ACTION_KEYS))

@@ -15,7 +15,7 @@ from cellcascade.node.log import FailureLog
 from cellcascade.node.notifier import Notifier
 from cellcascade.telemetry.decision_messages import DecisionCounts
 from cellcascade.tower.decisions.history import Block, DecisionHistory
-from cellcascade.tower.log.batches import ESCALATED, RARE, Batch, count_decisions, create_action_counts, encode_batches
+from cellcascade.tower.log.batches import ORDINARY, Batch, count_decisions, create_action_counts, encode_batches
 from cellcascade.tower.log.store import LogStore
 
 FLUSH_INTERVAL_S = 5.0
@@ -103,8 +103,10 @@ class DecisionLog:
         results, failure = await loop.run_in_executor(_DISK_THREAD, self._write_batches, *arguments)
         for batch, parts in zip(batches, results[: len(batches)], strict=True):
             self._count_drops(batch, parts)
-            if {RARE, ESCALATED}.intersection(batch.parts).difference(parts or ()):
-                problem = "the limits in [decision_log] are dropping escalations, fallbacks or rare actions"
+            if any(not name.startswith(ORDINARY) for name in batch.parts.keys() - (parts or ())):
+                problem = (
+                    "the limits in [decision_log] are dropping escalations, fallbacks, rare actions or their inputs"
+                )
         for batch, parts in zip(unsaved, results[len(batches) :], strict=True):
             if parts is None:
                 self._keep_counts(batch)

@@ -88,3 +88,11 @@ also before the loss, and the worst run had 54% on time. In three of them, the r
 
 The default standby depends on the order of all hubs. Stating `standby_hub` for each tower in a part would make nodes of 0.4.3 reject every push. A part
 instead keeps the three hubs before and after its own, so the default resolves as in the whole file, and no new key is written.
+
+## The tower's CPU
+
+`canary_rollback` used 9% more tower CPU than with 0.4.3. It has one hub, and so no standby. Sixteen such towers, run beside 0.4.3 three times, used 5.8 to 8.2% more.
+The background process rose by 17%, mostly for the scoring of action costs, and the serving process by 4%. The router had 0.3% of that process's samples.
+
+On a hub that needs credit only because of its guests, an idle standby first cost 6 to 10% at 200 decisions/s. Each home tower sent heartbeats for credit that it never got, and
+a timer sampled its demand four times a second. A quiet tower now sends none, and samples its demand when it sends rows. That leaves 4.3 to 4.9%.

@@ -252,6 +252,12 @@ def remove_guest_registry(monkeypatch):
     select_faults(monkeypatch, failover_faults.restore_tower_after_failover, hub_count=2)
 
 
+def remove_move_record(monkeypatch):
+    """A tower moves before any machine of its former hubs has recorded that."""
+    monkeypatch.setattr(fleet_changes, "ACTIVATION_QUORUM", 0)
+    select_faults(monkeypatch, fleet_changes.restore_tower_after_move, hub_count=5)
+
+
 def remove_branch_retention(monkeypatch):
     """A hub offers the core only its newest generation."""
     monkeypatch.setattr(GenerationRetention, "list_offers", lambda self: dict(sorted(self.get_lineages().items())[-1:]))
@@ -287,10 +293,11 @@ VIOLATED_PROMISES = {
     remove_final_folds: "exactly_once",
     remove_kept_deltas: "exactly_once",
     remove_guest_registry: "monotonic_generation",
+    remove_move_record: "monotonic_generation",
     remove_deduplication: "exactly_once",
     remove_second_fsync: "delta_durability",
     remove_catch_up: "staleness",
     remove_generation_pin: "generation_match",
 }
-CATCHING_SEEDS = {remove_branch_retention: 1, remove_guest_registry: 2}
+CATCHING_SEEDS = {remove_move_record: 2, remove_branch_retention: 1, remove_guest_registry: 2}
 """The seed to try first, if not 0. Any change of timing can outdate it, and the test then searches."""

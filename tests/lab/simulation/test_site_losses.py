@@ -2,7 +2,7 @@
 
 import pytest
 
-from cellcascade.lab.simulation import failover_faults, site_faults
+from cellcascade.lab.simulation import failover_faults, fleet_changes, site_faults
 from cellcascade.lab.simulation.run import simulate_seed
 from tests.lab.simulation.mutations import favor_fault
 
@@ -15,6 +15,8 @@ from tests.lab.simulation.mutations import favor_fault
         site_faults.destroy_hub_site,
         site_faults.lose_core_and_hub_site,
         failover_faults.restore_tower_after_failover,
+        fleet_changes.restore_tower_after_move,
+        site_faults.restore_hub_images,
     ],
 )
 def test_seed_with_frequent_site_faults_keeps_every_promise(apply_fault, seed, monkeypatch):

@@ -72,6 +72,8 @@ FAULT_KINDS: tuple[Fault, ...] = (
     fleet_changes.remove_hub,
     failover_faults.flap_home_hub,
     failover_faults.restore_tower_after_failover,
+    fleet_changes.restore_tower_after_move,
+    site_faults.restore_hub_images,
 )
 
 

@@ -1,14 +1,16 @@
-"""Hubs are moved and retired on real daemons under load. No file is copied to a tower, and none restarts."""
+"""Hubs are moved and retired on real daemons under load. No file is copied to a tower."""
 
 import json
+import shutil
 import subprocess
 from subprocess import PIPE
 
 import pytest
 
 from cellcascade.client import Source
+from cellcascade.config.fleet import load_fleet
 from tests.admin.running_fleet import SETTINGS, RunningFleet
-from tests.local_fleet import format_host
+from tests.local_fleet import LocalFleet, format_host
 from tests.waiting import block_until
 
 pytestmark = pytest.mark.cluster
@@ -106,3 +108,28 @@ def test_towers_move_to_their_standbys_and_the_inventory_brings_them_back(fleet)
     fleet.run_command("fleet", "apply", fleet.directory.with_suffix(".csv"), "--yes", "--push")
     assert count_connected_towers(fleet) == {"east": 2, "west": 0, "north": 0}
     block_until(lambda: count_standby_states(fleet, "east") == {"ready": 2})
+
+
+def test_a_tower_that_is_restored_from_before_its_move_gets_its_settings_through_a_former_hub(fleet):
+    """The tower moves to the one hub that it did not use, and gives up its standby."""
+    tower_id, image = TOWER_IDS[0], fleet.directory / "image"
+    shutil.copytree(credentials := fleet.directory / "nodes" / tower_id, image, ignore=shutil.ignore_patterns(".tmp"))
+    (new_hub_id,) = {"west", "north"} - {load_fleet(fleet.directory / "fleet.toml").standby_hub_ids[tower_id]}
+    with fleet.edit_fleet_file() as document:
+        document["towers"][0].update(hub=new_hub_id, standby_hub=False, rehome_count=1)
+    version = LocalFleet.run_command(fleet, "fleet", "push")["version"] + 1  # Copies no files.
+    node_count = len(fleet.list_nodes())
+    block_until(
+        lambda: [event["version"] for event in fleet.read_events("settings_confirmed")].count(version) == node_count
+    )
+    fleet.stop_nodes(tower_id)
+    fleet.results[tower_id].clear()  # Requests fail while the tower is stopped.
+    shutil.rmtree(credentials)
+    image.rename(credentials)
+    confirmation_count = len(fleet.read_events("settings_confirmed", tower_id))
+
+    LocalFleet.start_node(fleet, tower_id)
+
+    block_until(lambda: len(fleet.read_events("settings_confirmed", tower_id)) > confirmation_count)
+    assert {event["tower"] for event in fleet.read_events("tower_referred")} == {tower_id}
+    assert fleet.read_events("settings_confirmed", tower_id)[-1]["version"] == version

@@ -29,6 +29,10 @@ the source, and added a driver and a reference model to [tools/audit](../tools/a
 | `rollback` restores the named generation, or else the newest earlier healthy one, and says if that has failed | `rollback` |
 | An export has the generation's tensors, and a pinned generation stays retained | `export` |
 | `delta show` names the generation that folded the delta, and calls no folded delta lost or refused | `delta_show` |
+| A handover loses no request, also during a rollback, an overload or a hub's loss. A successor that fails before its commit changes nothing | `one_decision`, `monotonic_generation`, `link_budget` |
+| An overloaded tower answers with its fallback model, and marks that | `generation_match` |
+| `decisions` returns and replays what the client got, and omits nothing without a note | `decision_log` |
+| Each exported sample is a row that a client sent, with its label, also if it was reported by ID | `samples` |
 | A push reaches every node, also one that was away. An interrupted command can be repeated | `settings`, `convergence` |
 | A revoked tower gets no hub answer or acknowledgement. A revoked operator is refused, also by a restored core | `revocation`, `process_failure` |
 | A retired signing key signs nothing | `key_rotation` |

@@ -22,7 +22,7 @@ CHECKS = {
     "delta_durability": [check_deltas.check_copies],
     "exactly_once": [check_deltas.check_receipts, check_deltas.check_lineages, check_deltas.check_weights],
     "staleness": [check_deltas.check_staleness],
-    "monotonic_generation": [check_decisions.check_monotonicity],
+    "monotonic_generation": [check_decisions.check_monotonicity, check_decisions.check_activations],
     "content_hash": [check_fleet.check_content, check_fleet.check_commit_order],
     "convergence": [check_fleet.check_convergence, check_fleet.check_waits],
     "link_budget": [check_fleet.check_links],

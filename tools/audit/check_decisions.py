@@ -1,5 +1,6 @@
 """Checks of what the clients sent and received. Each yields one message per group of violations."""
 
+import itertools
 from collections.abc import Iterator
 
 import numpy as np
@@ -154,3 +155,11 @@ def check_monotonicity(history: History) -> Iterator[str]:
         is_regression = rows["generation"] < highest[np.searchsorted(rows["received_ns"], tower.find_issued_ns(rows))]
         masks = {"lower generation than a client had already received": is_regression}
         yield from describe_problems(history, tower_id, rows, masks)
+
+
+def check_activations(history: History) -> Iterator[str]:
+    """A tower that goes back may catch up before its next request, so its own log counts against it too."""
+    for tower_id, events in history.group_events("generation_activated", "node").items():
+        for previous, event in itertools.pairwise(events):
+            if (number := event["generation"]) < previous["generation"]:
+                yield f"{tower_id} activated {number} at {event['time_s']:.1f} s, after {previous['generation']}"

@@ -30,7 +30,7 @@ MUTATIONS = {
         "change_weights_without_delta",
     ],
     "staleness": ["admit_stale_delta", "refuse_folded_delta"],
-    "monotonic_generation": ["retag_decision"],
+    "monotonic_generation": ["retag_decision", "activate_first_generation"],
     "content_hash": ["activate_other_content", "fork_manifest", "reuse_number"],
     "convergence": ["end_on_old_generation", "exceed_timeout"],
     "link_budget": ["exceed_budget", "bypass_hub"],
@@ -115,6 +115,8 @@ def apply_mutation(history: History, name: str) -> None:
             events["delta_refused"].append(events["delta_acknowledged"][0] | {"reason": "invalid"})
         case "activate_other_content":
             events["generation_activated"][-1]["content_hash"] = "0"
+        case "activate_first_generation":
+            events["generation_activated"][-1]["generation"] = first.number
         case "fork_manifest":
             history.manifest_names.append("1.0")
         case "reuse_number":

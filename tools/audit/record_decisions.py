@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 from workload import (
     FEATURE_COUNT,
+    OUTCOME_BY_ID,
     POOL_ROW_COUNT,
     RECEIVED,
     REQUEST,
@@ -24,21 +25,21 @@ from workload import (
 )
 
 HEADER = struct.Struct("<BBHI")
-REQUESTS, DECISIONS, OUTCOMES, OUTCOME_STATUS, SCHEMA = 1, 2, 3, 4, 7
+REQUESTS, DECISIONS, OUTCOMES, OUTCOME_STATUS, SCHEMA, OUTCOMES_BY_ID = 1, 2, 3, 4, 7, 8
 VERSION = 2
 RESPONSE_KINDS = (DECISIONS, OUTCOME_STATUS, SCHEMA)
 OUTCOME_INTERVAL_NS = 500_000_000
 OUTCOME_ROW_COUNT = 32
-MEAN_FRAME_ROW_COUNT = 3
 
 
 class TowerRecorder:
-    def __init__(self, socket_path: Path, rows_per_s: float, output_directory: Path) -> None:
+    def __init__(self, socket_path: Path, rows_per_s: float, frame_row_count: int, output_directory: Path) -> None:
         self.connection: socket.socket | None = None
         self.next_request_ns = self.next_outcome_ns = time.monotonic_ns()
         self._next_id = create_first_id(client := "native")
         self._socket_path = socket_path
-        self._mean_interval_ns = 1e9 * MEAN_FRAME_ROW_COUNT / rows_per_s
+        self._mean_interval_ns = 1e9 * frame_row_count / rows_per_s
+        self._frame_row_count = frame_row_count
         self._pool = build_row_pool(socket_path.stem)
         self._random = np.random.default_rng()
         self._input, self._output = bytearray(), bytearray()
@@ -46,7 +47,7 @@ class TowerRecorder:
 
     def send_requests(self) -> None:
         """Send the frame that is due. It is recorded even if the tower accepts no connection."""
-        row_count = int(self._random.geometric(1 / MEAN_FRAME_ROW_COUNT))
+        row_count = int(self._random.geometric(1 / self._frame_row_count))
         requests, records = np.zeros(row_count, REQUEST), np.zeros(row_count, SENT)
         requests["id"] = records["id"] = self._next_id + np.arange(row_count)
         requests["issued_ns"] = records["issued_ns"] = self.next_request_ns
@@ -58,8 +59,15 @@ class TowerRecorder:
         self._next_id += row_count
         self.next_request_ns += int(self._random.exponential(self._mean_interval_ns))
 
-    def send_outcomes(self) -> None:
-        self._send_frame(OUTCOMES, self._pool[self._random.integers(POOL_ROW_COUNT, size=OUTCOME_ROW_COUNT)].tobytes())
+    def send_outcomes(self, *, uses_ids: bool) -> None:
+        if uses_ids and self._random.random() < 0.5:
+            outcomes = np.zeros(OUTCOME_ROW_COUNT, OUTCOME_BY_ID)
+            outcomes["id"] = self._next_id - 4 * OUTCOME_ROW_COUNT + np.arange(OUTCOME_ROW_COUNT)
+            outcomes["label"] = self._pool["label"][outcomes["id"] % POOL_ROW_COUNT]
+            self._send_frame(OUTCOMES_BY_ID, outcomes.tobytes(), width=0)
+        else:
+            rows = self._pool[self._random.integers(POOL_ROW_COUNT, size=OUTCOME_ROW_COUNT)]
+            self._send_frame(OUTCOMES, rows.tobytes())
         self.next_outcome_ns += int(self._random.exponential(OUTCOME_INTERVAL_NS))
 
     def receive_frames(self) -> None:
@@ -70,6 +78,8 @@ class TowerRecorder:
         timestamp = struct.pack("<q", time.monotonic_ns())
         if not data:
             self._close_connection()
+        elif self._output:
+            self.flush_output()
         self._input += data
         while len(self._input) >= HEADER.size:
             version, kind, width, payload_bytes = HEADER.unpack_from(self._input)
@@ -82,13 +92,16 @@ class TowerRecorder:
                 records = (timestamp + payload[start : start + size] for start in range(0, payload_bytes, size))
                 self._received_file.write(b"".join(record.ljust(RECEIVED.itemsize, b"\0") for record in records))
 
-    def _send_frame(self, kind: int, payload: bytes) -> None:
+    def _send_frame(self, kind: int, payload: bytes, width: int = FEATURE_COUNT) -> None:
         if self.connection is None:
             self.connection = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
             if self.connection.connect_ex(str(self._socket_path)):
                 self._close_connection()
                 return
-        self._output += HEADER.pack(VERSION, kind, FEATURE_COUNT, len(payload)) + payload
+        self._output += HEADER.pack(VERSION, kind, width, len(payload)) + payload
+        self.flush_output()
+
+    def flush_output(self) -> None:
         try:
             del self._output[: self.connection.send(self._output)]
         except (BlockingIOError, ConnectionError):
@@ -107,9 +120,11 @@ def main() -> None:
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--duration-s", type=float, required=True)
     parser.add_argument("--settle-s", type=float, default=40, help="final interval without outcomes")
+    parser.add_argument("--frame-rows", type=int, default=3, help="mean rows of a frame")
+    parser.add_argument("--outcome-ids", action="store_true", help="report half of the outcomes by request ID")
     options = parser.parse_args()
     pairs = (tower.split("=") for tower in options.towers)
-    recorders = [TowerRecorder(Path(path), float(rate), options.output) for path, rate in pairs]
+    recorders = [TowerRecorder(Path(path), float(rate), options.frame_rows, options.output) for path, rate in pairs]
     start_ns = time.monotonic_ns()
     end_ns = start_ns + options.duration_s * 1e9
 
@@ -121,12 +136,12 @@ def main() -> None:
     signal.signal(signal.SIGINT, shorten_record)
     for recorder in recorders:
         recorder.next_request_ns = start_ns
-    while (now_ns := time.monotonic_ns()) < end_ns + 1e9:
+    while (now_ns := time.monotonic_ns()) < end_ns + 3e9:
         for recorder in recorders:
             if recorder.next_request_ns <= now_ns < end_ns:
                 recorder.send_requests()
             if recorder.next_outcome_ns <= now_ns < end_ns - options.settle_s * 1e9:
-                recorder.send_outcomes()
+                recorder.send_outcomes(uses_ids=options.outcome_ids)
         connected = {recorder.connection: recorder for recorder in recorders if recorder.connection}
         wait_ns = min(recorder.next_request_ns for recorder in recorders) - time.monotonic_ns()
         for connection in select.select(connected, [], [], max(wait_ns / 1e9, 0) if now_ns < end_ns else 0.1)[0]:

@@ -97,6 +97,7 @@ class HttpEndpoints:
         self._runner: web.AppRunner | None = None
         self._inherited_listeners: list[socket.socket] = []
         self._servers: list[asyncio.Server] = []
+        self._adoptions: list[asyncio.Task[None]] = []
 
     async def run(self) -> None:
         """Serve until cancelled. A port that is in use is retried, because it must not stop the node's other work."""
@@ -160,10 +161,15 @@ class HttpEndpoints:
             await asyncio.sleep(_RELEASE_INTERVAL_S)
 
     async def adopt_connection(self, client_socket: socket.socket, state: HttpConnectionState) -> None:
+        """The transport starts in the background, because that takes several iterations of the event loop."""
+
+        async def start_transport() -> None:
+            with contextlib.suppress(OSError):
+                create_reader = partial(self._accept_connection, state)
+                await asyncio.get_running_loop().connect_accepted_socket(create_reader, client_socket)
+
         await self.prepare_application()
-        with contextlib.suppress(OSError):
-            create_reader = partial(self._accept_connection, state)
-            await asyncio.get_running_loop().connect_accepted_socket(create_reader, client_socket)
+        self._adoptions.append(asyncio.create_task(start_transport()))
 
     async def _start_servers(self) -> bool:
         create_server = partial(

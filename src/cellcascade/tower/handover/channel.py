@@ -5,6 +5,7 @@ The processes may be of different releases. Add only fields with defaults; any o
 
 import asyncio
 import contextlib
+import itertools
 import os
 import signal
 import socket
@@ -23,7 +24,9 @@ from cellcascade.tower.daemon import TowerState
 PROTOCOL_VERSION = 1
 _HEADER = struct.Struct("<BBI")
 """The version, the number of descriptors that accompany its first byte, and the size of the MessagePack body."""
-_READ_BYTES = 256 << 10
+_READ_BYTES = 64 << 10
+_READS_PER_ITERATION = 16
+"""A read returns one connection. With one in each iteration of a busy event loop, the last would miss its deadline."""
 
 
 class Status(msgspec.Struct, tag=True):
@@ -77,6 +80,7 @@ class Channel:
         """Whether a message could not be sent, because the peer has ended."""
         self._unsent = deque[tuple[memoryview, list[int]]]()
         self._data, self._descriptors = bytearray(), deque[int]()
+        self._read_indices = itertools.count(1)
 
     def send_message(self, message: Message, descriptor: int | None = None) -> None:
         """Queue `message` with a duplicate of `descriptor`, and send what the socket takes."""
@@ -115,10 +119,12 @@ class Channel:
 
     async def _read_bytes(self, size_bytes: int) -> None:
         while len(self._data) < size_bytes:
-            await wait_until_readable(self.socket)  # Each read also lets the event loop serve requests.
+            if next(self._read_indices) % _READS_PER_ITERATION == 0:
+                await asyncio.sleep(0)
             try:
                 data, descriptors, _, _ = socket.recv_fds(self.socket, _READ_BYTES, 1)
             except (BlockingIOError, ConnectionResetError):  # The peer's last messages follow a reset.
+                await wait_until_readable(self.socket)
                 continue
             for descriptor in descriptors:
                 os.set_inheritable(descriptor, False)

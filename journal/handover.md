@@ -32,6 +32,9 @@ A second start without an option still fails. Otherwise two supervisors would re
 aiohttp's parser state cannot be exported, so an HTTP connection moves between two requests, together with the bytes that were read past that boundary.
 Three handovers with 1,800 idle connections took 0.4 to 0.6 s from the commit to the exit. Clients of 0.4.3, both C clients and 12,500 new connections saw no error.
 
+At first the successor adopted one connection in about five iterations of its event loop. Under a saturating HTTP load on 32 connections, 7 to 9 answers then took over 60 ms.
+It now reads 16 connections in each iteration.
+
 There is always a last message. A successor that hangs between its last status and the commit is treated like one that hangs just after it. An acknowledgement would
 only move that window, so everything that can fail, including aiohttp's routes, is done before the last status.
 
@@ -83,5 +86,5 @@ Two mistakes that the first tests missed: the background process inherited the s
 | The lower bound | Under 10 | Under 10 | A crash keeps the watermark, so no hub is asked |
 
 What is left of the imports: aiohttp 77 ms, NumPy 47, ONNX and its runtime 70, cryptography 30, the project 80, the standard library and msgspec 75. Importing aiohttp later would help only the native socket, and would stall
-its first decisions. A supervisor that forks a preloaded process would save all of them, except when it is itself killed. It was not built, because the target is met without it.
-A tower with a CPU half as fast as this one would need it for the dense model.
+its first decisions. A supervisor that forks a preloaded process would save all of them, except when it is itself killed. It was not built.
+The dense model misses the target by up to 0.16 s at a load average of 95. That supervisor, or answering with the fallback model while the tower model loads, would each close the gap.

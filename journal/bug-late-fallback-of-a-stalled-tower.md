@@ -11,6 +11,9 @@ rejects, and one client's queue.
 action to return. An invented action would be a wrong answer with no generation, and an error at 60 ms is what
 `timeout_s` already gives.
 
+The [fallback model](fallback-model.md) removes the backlog as a cause, but it runs in the tower too. A client that held a copy could answer
+during a stall, but it would not learn of a rollback then, and each client library would need its own runtime.
+
 **Cost.** None.
 
 **Test.** `test_fallback_arrives_within_the_deadline_although_the_tower_stalls_first` in

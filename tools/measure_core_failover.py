@@ -2,7 +2,8 @@
 
 Each hub machine runs the production generation sync, delta service and telemetry, and calls the core over mutual TLS
 within its link budget. Its disk and its LAN are in memory. Towers are replaced by their reports and their deltas.
-An operator runs `cellcascade status`, and reads the metrics and the dashboard, every 10 s.
+An operator runs `cellcascade status`, and reads the metrics and the dashboard, every 10 s. In the phase
+`commands`, the operator also rolls back, and then publishes a tower model of 4 MB.
 """
 
 import argparse
@@ -11,6 +12,7 @@ import contextlib
 import functools
 import gc
 import itertools
+import math
 import multiprocessing
 import os
 import signal
@@ -34,15 +36,16 @@ from msgspec.structs import replace
 from cellcascade import __version__
 from cellcascade.admin.core_client import connect_core
 from cellcascade.admin.training_data.radio import RadioSimulator
-from cellcascade.cli.tables import format_table
+from cellcascade.cli.tables import format_fields
 from cellcascade.config.deltas import DeltaSettings
 from cellcascade.config.fleet import Hub, Role, Tower
 from cellcascade.config.release import ReleaseSettings
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.records import Delta, DeltaContent, DeltaId
 from cellcascade.delta.sample import Sample, SampleOrigin, encode_sample
+from cellcascade.errors import InputError
 from cellcascade.generation.load_report import LoadReport
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import FLEET_FORMAT, Manifest
 from cellcascade.hub.deltas.service import DeltaService
 from cellcascade.hub.deltas.verdicts import DeltaState, VerdictEntry, VerdictTable
 from cellcascade.hub.generations.sync import HubGenerationSync
@@ -56,8 +59,9 @@ from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.rpc import CallError, Empty, Peer, Priority, Router
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.spec import ModelPair
+from cellcascade.model.training.action_costs import CostComparison
 from cellcascade.model.training.pair import train_model_pair
-from cellcascade.model.training.scores import HeadScore
+from cellcascade.model.training.scores import CostSums, HeadScore
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
 from cellcascade.node.process import run_components
@@ -65,19 +69,24 @@ from cellcascade.settings.messages import LIST_SETTINGS
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.telemetry.escalations import EscalationAccount
-from cellcascade.telemetry.messages import COUNTER_NAMES, LINK_COUNTERS, REPORT_TOWER, NodeReport
+from cellcascade.telemetry.messages import COUNTER_NAMES, LINK_COUNTERS, NodeReport
 from cellcascade.telemetry.reporting import HubTelemetry
 
-PHASES = (("start", 25), ("before", 20), ("outage", 40), ("after", 20))
+PHASE_DURATIONS_S = {"start": 25, "before": 30, "outage": 40, "after": 20, "commands": 30}
 HUB_LOG_NAME = "hubs.log"
 HTTP_PORT = 6400
 POLL_INTERVAL_S = 10
+COMMAND_TIMEOUT_S = 40
 WORKLOAD = RadioSimulator(64)
 SAMPLE_ROW_COUNT = 32
 SAMPLE_POOL = WORKLOAD.draw_evaluation_rows(20_000, 1)
+COSTS = CostSums(2**31, 5000, 9.0, 9.0)
 SCORES = tuple(
-    HeadScore(head.decision_type, 40.0, (25,) * head.class_count, (20,) * head.class_count) for head in WORKLOAD.heads
+    HeadScore(head.decision_type, 40.0, (2500,) * head.class_count, (2000,) * head.class_count, COSTS)
+    for head in WORKLOAD.heads
 )
+COMPARISONS = tuple(CostComparison(head.decision_type, False, 500, 90.0, 90.0, 40.0) for head in WORKLOAD.heads)
+PUBLISHED_WIDTHS = (960, 960)
 
 
 class InlineExecutor(ThreadPoolExecutor):
@@ -101,7 +110,11 @@ class Machine(HttpTransport):
 
     def __init__(self, core: CoreProcesses, machine_id: str, routers: dict[str, Router]) -> None:
         log_disk, credentials = FileDisk(core.directory), core.load_credentials(machine_id)
-        log = EventLog(machine_id, lambda event: log_disk.append_file(HUB_LOG_NAME, msgspec.json.encode(event) + b"\n"))
+
+        def write_event(event: dict[str, Any]) -> None:
+            log_disk.append_file(HUB_LOG_NAME, msgspec.json.encode(event | {"time": time.time()}) + b"\n")
+
+        log = EventLog(machine_id, write_event)
         self.context = NodeContext(machine_id, core.fleet, VirtualDisk(), log)
         self.context.watermark = self.context.volatile = VirtualDisk()
         super().__init__(self.context, credentials)
@@ -118,13 +131,13 @@ class Machine(HttpTransport):
 
 
 @functools.lru_cache(4096)
-def encode_report(uptime_ms: int, generation: int) -> bytes:
+def build_report(uptime_ms: int, generation: int) -> NodeReport:
     """Return the report of a tower with 400 decisions/s, of which it escalates 5%."""
     decision_count, escalated_count, account = uptime_ms * 2 // 5, uptime_ms // 50, EscalationAccount()
     account.record_times(0.001, 0.002, 0.02, 0.003, escalated_count)
     counters = dict.fromkeys(COUNTER_NAMES, 0) | dict.fromkeys(LINK_COUNTERS, 200 * escalated_count)
     counters |= dict.fromkeys(("low_confidence_total", "escalated_total"), escalated_count)
-    report = NodeReport(
+    return NodeReport(
         boot_id=1,
         uptime_ms=uptime_ms,
         counters=tuple((counters | {"decisions_total": decision_count}).values()),
@@ -132,6 +145,7 @@ def encode_report(uptime_ms: int, generation: int) -> bytes:
         generation_decisions=decision_count,
         generation_low_confidence=escalated_count,
         certificate_expiry_timestamp_seconds=2**31,
+        replayed_rows=256,
         software_version=__version__,
         scores=SCORES,
         round_trip_ms=20,
@@ -139,8 +153,13 @@ def encode_report(uptime_ms: int, generation: int) -> bytes:
         mtu_bytes=1500,
         histograms=account.encode_histograms(),
         previous_scores=SCORES,
+        fleet_format=FLEET_FORMAT,
+        oldest_retained_base=generation,
+        is_standby_usable=True,
+        standby_round_trip_ms=30,
+        cost_comparisons=COMPARISONS,
+        action_counts=tuple((decision_count // 8,) * head.class_count for head in WORKLOAD.heads),
     )
-    return msgspec.msgpack.encode(report)
 
 
 def build_delta(delta_id: DeltaId, content: DeltaContent, generation: int, row_index: int) -> Delta:
@@ -153,19 +172,23 @@ async def run_tower(tower_id: str, machines: list[Machine], content: DeltaConten
     """Report at the fleet's interval, and store one accepted delta per period on every machine."""
     context = machines[0].context
     interval_s, machine_index = context.fleet.telemetry.report_interval_s, context.random.randrange(len(machines))
+    peer, boot_id = Peer(tower_id, Role.TOWER), context.random.getrandbits(32)  # Equal reports would share caches.
+    known_release, generation = None, 0
     await asyncio.sleep(context.random.random() * interval_s)
     for report_index in itertools.count(context.random.randrange(1000)):
         machine = machines[machine_index % len(machines)]
-        head = machine.sync.get_head()
-        report = encode_report(int(1000 * interval_s * report_index), head)
+        head, release = machine.sync.get_head(), machine.sync._state.release
+        if release and release is not known_release:
+            known_release, generation = release, max(generation, release.get_target(tower_id))
+        report = replace(build_report(int(1000 * interval_s * report_index), generation), boot_id=boot_id)
         try:
-            await machine.router.dispatch_request(Peer(tower_id, Role.TOWER), REPORT_TOWER.name, report)
+            await machine.telemetry._handle_report(peer, report)
         except CallError:
             machine_index += 1
         sequence, phase = divmod(report_index, int(context.fleet.release.generation_period_s / interval_s))
-        if head and phase == 0:
+        if generation and phase == 0:
             row_index = context.random.randrange(len(SAMPLE_POOL.labels) - SAMPLE_ROW_COUNT)
-            delta = build_delta(DeltaId(tower_id, "0" * 16, sequence), content, head, row_index)
+            delta = build_delta(DeltaId(tower_id, "0" * 16, sequence), content, generation, row_index)
             payload = compute_blob_ref(data := msgspec.msgpack.encode(delta))
             for store in (machine.deltas.store for machine in machines):
                 await store.write_copy(delta.id, payload, data)
@@ -180,7 +203,7 @@ async def run_tower(tower_id: str, machines: list[Machine], content: DeltaConten
 async def poll_settings(machine: Machine) -> None:
     """Make the calls of a machine's SettingsSync to the core."""
     for site_id in itertools.cycle(machine.context.fleet.site_ids):
-        await asyncio.sleep(machine.context.random.uniform(3.6, 4.4))
+        await asyncio.sleep(machine.context.random.uniform(7.2, 8.8))  # Every other poll goes to a peer.
         with contextlib.suppress(CallError):
             await machine.call_method(site_id, LIST_SETTINGS, Empty(), 1.5)
 
@@ -200,16 +223,59 @@ async def run_hubs(core: CoreProcesses, hubs: tuple[Hub, ...], content: DeltaCon
                 tasks.create_task(run_tower(tower.id, machines, content))
 
 
-async def publish_models(core: CoreProcesses, pair: ModelPair) -> str:
-    """Return the ID of the leading site."""
+async def publish_models(core: CoreProcesses, pair: ModelPair) -> None:
     async with core.run_stub_hubs(), connect_core(core.fleet, core.load_credentials()) as client:
         await client.publish_models(pair)
-        return str((await client.get_status()).leader_id)
+
+
+def read_hub_events(core: CoreProcesses) -> list[dict[str, Any]]:
+    return msgspec.json.Decoder().decode_lines((core.directory / HUB_LOG_NAME).read_bytes().rpartition(b"\n")[0])
+
+
+def list_site_events(core: CoreProcesses, name: str) -> list[dict[str, Any]]:
+    events = [event for site_id in core.fleet.site_ids for event in core.list_events(site_id, name)]
+    return sorted(events, key=lambda event: event["time"])
+
+
+async def time_commands(core: CoreProcesses, pair: ModelPair) -> dict[str, object]:
+    """Return the seconds from each command to its steps. A command that fails has no figures."""
+    times: dict[str, object] = {}
+    async with connect_core(core.fleet, core.load_credentials()) as client:
+        with contextlib.suppress(CallError, InputError, TimeoutError):
+            async with asyncio.timeout(COMMAND_TIMEOUT_S):
+                release = (await client.get_status()).release
+                start_s = time.time()
+                number = await client.roll_back(release and release.released)
+                times["rollback_confirmed_s"] = round(time.time() - start_s, 2)
+                commits = list_site_events(core, "generation_committed")
+                commit_s = next(event["time"] for event in commits if event["generation"] == number)
+                times["rollback_committed_s"] = round(commit_s - start_s, 2)
+                arrivals: dict[str, float] = {}
+                while len(arrivals) < len(core.fleet.machines_by_id):
+                    await asyncio.sleep(1)
+                    events = (event for event in reversed(read_hub_events(core)) if event["event"] == "head_learned")
+                    arrivals = {event["node"]: event["time"] for event in events if event["generation"] >= number}
+                times["rollback_commit_to_last_hub_s"] = round(max(arrivals.values()) - commit_s, 2)
+        with contextlib.suppress(CallError, InputError, TimeoutError):
+            async with asyncio.timeout(COMMAND_TIMEOUT_S):
+                start_s = time.time()
+                await client.publish_models(pair, skip_validation=True, skip_canary=True)
+                times["publish_s"] = round(time.time() - start_s, 2)
+    return times
+
+
+def list_fold_times(core: CoreProcesses, start_s: float) -> list[float]:
+    """Return the seconds from the commit until it was final, for each fold that became final after `start_s`."""
+    commit_times = {event["generation"]: event["time"] for event in list_site_events(core, "generation_committed")}
+    return [
+        round(event["time"] - commit_times[event["generation"]], 2)
+        for event in list_site_events(core, "fold_finalized")
+        if event["time"] > start_s and event["generation"] in commit_times
+    ]
 
 
 def read_totals(core: CoreProcesses, site_id: str) -> Counter[str]:
-    daemon = psutil.Process(core.processes[site_id].pid)
-    events = msgspec.json.Decoder().decode_lines((core.directory / HUB_LOG_NAME).read_bytes().rpartition(b"\n")[0])
+    daemon, events = psutil.Process(core.processes[site_id].pid), read_hub_events(core)
     batches = [event for event in events if event["event"] == "batch_submitted"]
     hub_processes = [psutil.Process(child.pid) for child in multiprocessing.active_children()]
     return Counter(
@@ -219,7 +285,7 @@ def read_totals(core: CoreProcesses, site_id: str) -> Counter[str]:
         ),
         hubs_cpu_ms=round(1000 * sum(sum(process.cpu_times()[:2]) for process in hub_processes)),
         generations=len(core.list_events(site_id, "generation_committed")),
-        elections=len(core.list_events(site_id, "leadership_acquired")),
+        elections=len(list_site_events(core, "leadership_acquired")),
         failed_heartbeats=len(core.list_events(site_id, "heartbeat_failed")),
         failed_polls=sum(event["event"] == "core_poll_failed" and event["site"] == site_id for event in events),
         accepted_deltas=sum(event["delta_count"] for event in batches if not event["overlap_count"]),
@@ -228,8 +294,8 @@ def read_totals(core: CoreProcesses, site_id: str) -> Counter[str]:
     )
 
 
-def monitor_site(core: CoreProcesses, site_id: str, duration_s: int) -> dict[str, str]:
-    """Poll for `duration_s`, and return the seconds that each poll took."""
+def monitor_site(core: CoreProcesses, site_id: str, duration_s: int) -> dict[str, list[float]]:
+    """Poll for `duration_s`, and return the seconds that each poll took. A failed poll takes infinitely long."""
     url = f"http://{core.fleet.cores_by_id[site_id].host}:{HTTP_PORT}"
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     command = [sys.executable, "-m", "cellcascade", "status", "--credentials", f"credentials/{OPERATOR_ID}"]
@@ -239,14 +305,14 @@ def monitor_site(core: CoreProcesses, site_id: str, duration_s: int) -> dict[str
         "dashboard_s": lambda: opener.open(f"{url}/api/v1/status", timeout=30).read(),
     }
 
-    def time_poll(poll: Callable[[], object], delay_s: float) -> str:
+    def time_poll(poll: Callable[[], object], delay_s: float) -> float:
         time.sleep(delay_s)
         start_s = time.monotonic()
         try:
             poll()
         except (OSError, subprocess.CalledProcessError):
-            return "failed"
-        return f"{time.monotonic() - start_s:.2f}"
+            return math.inf
+        return round(time.monotonic() - start_s, 2)
 
     with ThreadPoolExecutor(duration_s) as executor:
         futures = {
@@ -254,26 +320,40 @@ def monitor_site(core: CoreProcesses, site_id: str, duration_s: int) -> dict[str
             for start_s, (name, poll) in zip((7, 1, 4), polls.items(), strict=True)
         }
         time.sleep(duration_s)
-    return {name: ",".join(future.result() for future in group) for name, group in futures.items()}
+    return {name: [future.result() for future in group] for name, group in futures.items()}
 
 
-def measure_phases(core: CoreProcesses, first_leader_id: str) -> list[dict[str, object]]:
-    """Return one row per phase, for the site that leads at its end."""
-    rows, leader_id = [], first_leader_id
-    for phase, duration_s in PHASES:
-        core.signal_node(first_leader_id, signal.SIGSTOP if phase == "outage" else signal.SIGCONT)
+def measure_phases(core: CoreProcesses, phases: list[str], published: ModelPair) -> list[dict[str, Any]]:
+    """Return one row per phase, for the site that leads at its start, or survives it."""
+    rows = []
+    for phase in phases:
+        leader_id = list_site_events(core, "leadership_acquired")[-1]["node"]
+        for site_id in core.fleet.site_ids:
+            core.signal_node(site_id, signal.SIGSTOP if (phase, site_id) == ("outage", leader_id) else signal.SIGCONT)
         if phase == "outage":
-            (leader_id,) = set(core.fleet.site_ids) - {first_leader_id}
-        start_totals, start_s = read_totals(core, leader_id), time.monotonic()
-        poll_times = monitor_site(core, leader_id, duration_s)
-        totals, elapsed_s = read_totals(core, leader_id), time.monotonic() - start_s
+            (leader_id,) = set(core.fleet.site_ids) - {leader_id}
+        start_totals, start_s = read_totals(core, leader_id), time.time()
+        with ThreadPoolExecutor(1) as executor:
+            monitoring = executor.submit(monitor_site, core, leader_id, PHASE_DURATIONS_S[phase])
+            command_times = asyncio.run(time_commands(core, published)) if phase == "commands" else {}
+        totals, elapsed_s = read_totals(core, leader_id), time.time() - start_s
         totals.subtract(start_totals)
-        row: dict[str, object] = {"phase": phase, "site": leader_id}
+        row: dict[str, Any] = {"phase": phase, "site": leader_id}
         for name in ("daemon", "etcd", "hubs"):
             row[f"{name}_cores"] = round(totals.pop(f"{name}_cpu_ms") / 1000 / elapsed_s, 2)
         row["daemon_peak_mb"] = read_peak_bytes(core.processes[leader_id].pid) // 10**6
-        rows.append({**row, **totals, **poll_times})
+        row["fold_final_s"] = list_fold_times(core, start_s)
+        rows.append({**row, **totals, **monitoring.result(), **command_times})
     return rows
+
+
+def summarize_phases(rows: list[dict[str, Any]]) -> dict[str, object]:
+    """`site_cpu_cores` is that of the phase `before`. In JSON, the time of a failed poll is null."""
+    return {
+        "site_cpu_cores": next(round(row["daemon_cores"] + row["etcd_cores"], 2) for row in rows[1:]),
+        "max_status_seconds": max(time_s for row in rows[1:] for time_s in row["status_s"]),
+        "phases": rows,
+    }
 
 
 def start_core(core: CoreProcesses, stack: contextlib.ExitStack, site_cpu_count: int, competitor_count: int) -> None:
@@ -290,10 +370,20 @@ def start_core(core: CoreProcesses, stack: contextlib.ExitStack, site_cpu_count:
 
 
 def measure_failover(
-    hub_count: int, towers_per_hub: int, period_s: int, process_count: int, site_cpu_count: int, competitor_count: int
-) -> list[dict[str, object]]:
+    hub_count: int,
+    towers_per_hub: int,
+    period_s: int,
+    process_count: int,
+    site_cpu_count: int,
+    competitor_count: int,
+    skip_outage: bool,
+) -> list[dict[str, Any]]:
+    phases = [phase for phase in PHASE_DURATIONS_S if not (skip_outage and phase in ("outage", "after"))]
     rows = WORKLOAD.draw_training_rows(1000, seed=0)
     pair = train_model_pair(rows, WORKLOAD.heads, WORKLOAD.tower_feature_count, step_count=0)
+    published = train_model_pair(
+        rows, WORKLOAD.heads, WORKLOAD.tower_feature_count, tower_widths=PUBLISHED_WIDTHS, step_count=0
+    )
     update = np.random.default_rng(0).standard_normal(pair.tower.spec.parameter_count, np.float32) / 1000
     content = build_delta_content(1, 1, update, 100, WORKLOAD.draw_evaluation_rows(4, 0))
     with reserve_address_block() as block, contextlib.ExitStack() as stack:
@@ -311,7 +401,7 @@ def measure_failover(
         core.fleet = fleet  # The towers are added afterwards, because they need no credentials.
         (core.directory / "fleet.toml").write_bytes(msgspec.toml.encode(fleet))
         start_core(core, stack, site_cpu_count, competitor_count)
-        leader_id = asyncio.run(publish_models(core, pair))
+        asyncio.run(publish_models(core, pair))
         (core.directory / HUB_LOG_NAME).touch()
         for index in range(process_count):
             process = multiprocessing.get_context("fork").Process(
@@ -320,7 +410,7 @@ def measure_failover(
             process.start()
             psutil.Process(process.pid).nice(10)  # The operator's command does not share a CPU with real hubs.
             stack.callback(process.kill)
-        return measure_phases(core, leader_id)
+        return measure_phases(core, phases, published)
 
 
 if __name__ == "__main__":
@@ -331,4 +421,9 @@ if __name__ == "__main__":
     parser.add_argument("--process-count", type=int, default=5, help="processes that share the hub machines")
     parser.add_argument("--site-cpu-count", type=int, default=1, help="with several, threads contend for the GIL")
     parser.add_argument("--competitor-count", type=int, default=0, help="busy processes on each site's CPUs")
-    print(format_table(measure_failover(**vars(parser.parse_args()))))
+    parser.add_argument("--skip-outage", action="store_true", help="omit the phases `outage` and `after`")
+    parser.add_argument("--json", action="store_true", help="print one JSON object")
+    options = vars(parser.parse_args())
+    as_json, results = options.pop("json"), measure_failover(**options)
+    text = "\n\n".join(map(format_fields, results))
+    print(msgspec.json.encode(summarize_phases(results)).decode() if as_json else text)

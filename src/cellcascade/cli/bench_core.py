@@ -10,7 +10,7 @@ from cellcascade.cli.tables import format_fields, format_table
 
 
 def run_core_benchmark(
-    hubs: Annotated[int, typer.Option(min=1, max=200, help="Hubs that each submit a batch of 150 deltas.")] = 60,
+    hubs: Annotated[int, typer.Option(min=1, max=500, help="Hubs that each submit a batch of 150 deltas.")] = 60,
     hidden_width: Annotated[int, typer.Option(min=1, max=4096, help="The default gives 10M parameters.")] = 3152,
     rounds: Annotated[int, typer.Option(min=1, max=20, help="Generations to commit.")] = 3,
     as_json: JsonOption = False,

@@ -12,6 +12,9 @@ from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Peer, RetryLaterError, Router
 from cellcascade.node.context import NodeContext
 
+SPARE_POLLS_PER_S = 60
+"""The rate of all polls besides those of one machine per hub."""
+
 
 def add_release_handlers(
     context: NodeContext,
@@ -30,7 +33,7 @@ def add_release_handlers(
             if sequence > snapshot.state.release.sequence:
                 client.refresh_answer(peer.node_id)
                 raise RetryLaterError(f"the core lacks release {sequence}, and has yet to recover")
-        return CoreRelease(snapshot.signed_release)
+        return CoreRelease(snapshot.signed_release, None, len(context.fleet.machines_by_id) / SPARE_POLLS_PER_S)
 
     router.add_handler(POLL_CORE, handle_poll)
     add_manifest_handler(router, lambda number: replica.snapshot.signed_manifests.get(number))

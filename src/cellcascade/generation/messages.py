@@ -46,6 +46,8 @@ class CoreRelease(msgspec.Struct, frozen=True):
     """None before the first generation. A site that cannot confirm its state with a quorum raises RetryLaterError."""
     unconfirmed_sequence: int | None = None
     """Instead of `release`, while a rebooted core waits for other hubs: the sequence of the release on its disks."""
+    max_poll_interval_s: float = 0.0
+    """How long a machine may omit its polls while a peer polls for the hub. Release 0.4.3 needs all polls."""
 
 
 StandbyId = Annotated[str, msgspec.Meta(max_length=40)]

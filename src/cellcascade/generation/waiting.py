@@ -11,12 +11,14 @@ SYNC_ERRORS = (CallError, OSError, InputError)
 """The failures that a sync loop survives by retrying."""
 
 
-async def consume_event(event: asyncio.Event, timeout_s: float | None = None) -> None:
-    """Wait until `event` is set or `timeout_s` has passed, then clear `event`."""
+async def consume_event(event: asyncio.Event, timeout_s: float | None = None) -> bool:
+    """Wait until `event` is set or `timeout_s` has passed, then clear `event`, and return whether it was set."""
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(timeout_s):
             await event.wait()
+    was_set = event.is_set()
     event.clear()
+    return was_set
 
 
 async def cancel_tasks(tasks: Sequence[asyncio.Task[object]]) -> None:

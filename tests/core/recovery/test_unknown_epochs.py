@@ -119,6 +119,9 @@ async def test_late_tower_ends_the_numbers_that_a_fleet_without_any_record_has_r
         await core.client.publish_models(build_pair(seed), True, True)
     await wait_for_released_generation(core)
     tower.process.kill()
+    for node_id in ("east", *MACHINE_IDS):
+        core.nodes[node_id].power_off()
+    await asyncio.sleep(1)  # A message in flight would give a record to the new nodes.
     destroy_machines(core, MACHINE_IDS)
     restore_disks(core)
     for number in range(1, new_head + 1):

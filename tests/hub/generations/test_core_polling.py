@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections import Counter
 
 import pytest
 
@@ -94,3 +95,40 @@ def test_unanswered_polls_do_not_delay_later_polls(seed):
 def test_late_response_confirms_the_release():
     state, _ = run_polls(0, withhold_response, respond_slowly)
     assert state.core_contact_time > DURATION_S - 2 * MAX_ROUND_S
+
+
+@pytest.mark.parametrize(("max_poll_interval_s", "expected_counts"), [(0, (30, 34)), (10, (3, 4))])
+def test_one_machine_polls_for_its_hub_and_the_next_replaces_it(max_poll_interval_s, expected_counts):
+    loop, states, poll_counts = VirtualLoop(0), {}, Counter()
+
+    async def run_site(node):
+        async def handle_poll(peer, poll):
+            poll_counts[peer.node_id] += 1
+            return CoreRelease(None, None, max_poll_interval_s)
+
+        node.router.add_handler(POLL_CORE, handle_poll)
+
+    async def run_machine(node):
+        store = ManifestStore(node.disk, KEYRING)
+        state = states[node.context.node_id] = HubGenerationState(node.context.node_id, store)
+        await ReleaseTracker(node.context, node, node.router, KEYRING, store, state, lambda: None).run()
+
+    async def check_polls(polling_id, *other_ids):
+        await asyncio.sleep(5)
+        poll_counts.clear()
+        for _ in range(300):
+            await asyncio.sleep(0.1)
+            assert all(loop.time() - states[key].core_contact_time < 1.2 for key in other_ids)
+        assert poll_counts[polling_id] >= 30
+        assert all(expected_counts[0] <= poll_counts[key] <= expected_counts[1] for key in other_ids)
+
+    async def run_network():
+        network = VirtualNetwork(loop, build_fleet(), lambda event: None)
+        for site_id in SITE_IDS:
+            network.add_node(site_id, run_site)
+        first, *_ = [network.add_node(machine_id, run_machine) for machine_id in MACHINE_IDS]
+        await check_polls(*MACHINE_IDS)
+        first.power_off()
+        await check_polls(*MACHINE_IDS[1:])
+
+    loop.run_coroutine(run_network())

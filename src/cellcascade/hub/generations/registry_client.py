@@ -14,7 +14,6 @@ from cellcascade.generation.registry_messages import (
     Registration,
     RegistryStatus,
 )
-from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.generations.state import HubGenerationState
 from cellcascade.link.relay import list_core_routes
@@ -48,9 +47,10 @@ class RegistryClient:
         self._completed_request_count = 0
         """The value of `_request_count` at the start of the last read that got a response."""
         self._changed = Notifier()
+        self._tasks = asyncio.TaskGroup()
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
+        async with self._tasks as tasks:
             tasks.create_task(self.registrations.run())
             while True:
                 await self._read_registry()
@@ -105,20 +105,34 @@ class RegistryClient:
         return dict.fromkeys(activations.keys() - result.refused_ids, result.min_generation) if result else {}
 
     async def _call_leader(self, method: Method[RequestT, ResponseT], request: RequestT) -> ResponseT | None:
-        """Start a call on each route in turn, without waiting for a dead site."""
+        """Start a call on each route in turn, without waiting for a dead site.
 
-        async def call_site(index: int, site_id: str, transport: Transport) -> ResponseT:
-            await asyncio.sleep(index * ROUTE_DELAY_S)
-            response = await transport.call_method(site_id, method, request, CALL_TIMEOUT_S)
-            self.leader_id = site_id
-            return response
+        A slower call continues in the background: cancelling it would cost a busy site another TLS handshake.
+        """
+        responses: list[ResponseT] = []
+        pending_indices: set[int] = set()
 
-        routes = list_core_routes(self._transport, self._context.fleet, self.leader_id)
-        calls = [asyncio.create_task(call_site(index, *route)) for index, route in enumerate(routes)]
-        try:
-            for call in asyncio.as_completed(calls):
-                with contextlib.suppress(CallError):  # The release tracker reports an unreachable site.
-                    return await call
-            return None
-        finally:
-            await cancel_tasks(calls)
+        async def call_site(index: int, site_id: str, transport: Transport) -> None:
+            with contextlib.suppress(CallError):  # The release tracker reports an unreachable site.
+                responses.append(await transport.call_method(site_id, method, request, CALL_TIMEOUT_S))
+                self.leader_id = site_id
+            pending_indices.remove(index)
+            self._changed.notify_waiters()
+
+        def is_finished() -> bool:
+            return bool(responses) or not pending_indices
+
+        def is_awaited() -> bool:
+            """Only a call for which a tower waits is worth more load on a slow site."""
+            return method.name != READ_REGISTRY.name or self._request_count > self._completed_request_count
+
+        for index, route in enumerate(list_core_routes(self._transport, self._context.fleet, self.leader_id)):
+            pending_indices.add(index)
+            self._tasks.create_task(call_site(index, *route))
+            await self._changed.wait_until(is_finished, ROUTE_DELAY_S)
+            await self._changed.wait_until(lambda: is_finished() or is_awaited(), CALL_TIMEOUT_S)
+            if responses:
+                break
+        while not await self._changed.wait_until(is_finished, CALL_TIMEOUT_S):
+            pass
+        return responses[0] if responses else None

@@ -186,8 +186,10 @@ class ReleaseTracker:
                         break
                 else:
                     self._state.has_core_link = False
-                interval_s = settings.poll_interval_s * self._context.random.uniform(0.9, 1.0)
-                await consume_event(self._core_poll_requested, interval_s)
+                interval_s = silence_s = settings.poll_interval_s * self._context.random.uniform(0.9, 1.0)
+                while not await consume_event(self._core_poll_requested, interval_s):
+                    if not self._state.can_omit_core_poll(silence_s := silence_s + interval_s):
+                        break
 
     async def _watch_site(self, site_id: str) -> None:
         """Poll `site_id` as soon as it has a newer release. The leading site has it first."""
@@ -199,7 +201,8 @@ class ReleaseTracker:
                     newest = await self._transport.call_method(site_id, WATCH_CORE, sequence, 1.1 * CORE_WATCH_S)
                     if newest > sequence:
                         sequence, self._preferred_site_id = newest, site_id
-                        self._core_poll_requested.set()
+                        if self._state.release is None or newest > self._state.release.sequence:
+                            self._core_poll_requested.set()
                     continue
             await asyncio.sleep(WATCH_RETRY_S if self._state.has_core_link else 1.0)
 
@@ -239,11 +242,13 @@ class ReleaseTracker:
         response = await self._transport.call_method(site_id, POLL_CORE, poll, timeout_s)
         if response.unconfirmed_sequence is not None:
             raise RetryLaterError(f"{site_id} is comparing its state with the hubs")
-        self._state.has_core_link = True
+        self._state.has_core_link, self._state.max_poll_interval_s = True, response.max_poll_interval_s
         release = await self._adopt_release(site_id, response.release)
         if known_release and (release is None or release.sequence < known_release.sequence):
             raise RetryLaterError(f"{site_id} is behind release {known_release.sequence}, which this machine holds")
         self._state.handle_core_contact(poll_time)
+        if response.max_poll_interval_s > self._context.fleet.distribution.poll_interval_s:
+            self.notify_peers()  # They omit their own polls.
 
     async def _poll_peer(self, peer_index: int) -> None:
         loop = asyncio.get_running_loop()
@@ -280,7 +285,8 @@ class ReleaseTracker:
             await self._store.fetch_manifests(self._transport, source_id, numbers)
             if self._set_release(release, signed):
                 await self._save_release()
-                self._core_poll_requested.set()  # A core of 0.4.3 confirms commands by the polls.
+                if not self._state.max_poll_interval_s:  # A core of 0.4.3 confirms commands by the polls.
+                    self._core_poll_requested.set()
         return release
 
     def _get_newest_release(self) -> tuple[Release | None, Signed | None]:

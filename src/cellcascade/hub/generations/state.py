@@ -23,6 +23,8 @@ class HubGenerationState:
         self.core_contact_time = -math.inf
         """At this time or later, the core had no release newer than `release`."""
         self.has_core_link = False
+        self.max_poll_interval_s = 0.0
+        """From the core's last response."""
         self.available: set[int] = set()
         """The generations whose tower model is on this machine's disk."""
         self.loaded: set[int] = set()
@@ -52,6 +54,11 @@ class HubGenerationState:
     def has_recovered_release(self) -> bool:
         """Return whether `release` is at least as new as any that this machine and a peer stored before its start."""
         return self.is_confirmed() or len(self._polled_peer_ids) >= PEER_COUNT
+
+    def can_omit_core_poll(self, silence_s: float) -> bool:
+        """The first machine with a core link polls for the hub. The others learn of its contacts from its status."""
+        has_polling_peer = any(key < self._machine_id and peer.has_core_link for key, peer in self.peers.items())
+        return has_polling_peer and self.has_core_link and silence_s < self.max_poll_interval_s
 
     def handle_core_contact(self, contact_time: float) -> None:
         self.core_contact_time = max(self.core_contact_time, contact_time)

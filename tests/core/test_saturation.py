@@ -4,24 +4,35 @@ import asyncio
 import subprocess
 import sys
 from collections import Counter
+from functools import partial
 from unittest import mock
 
+import msgspec
 import pytest
 
-from cellcascade.admin.core_client import CoreClient
+from cellcascade.admin.core_client import CALL_TIMEOUT_S, CoreClient
 from cellcascade.config.fleet import Role
 from cellcascade.core.http_server import MAX_HUB_CALLS_PER_ITERATION, CoreHttpServer
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.replica import Replica
-from cellcascade.generation.operator_messages import CoreStatus
+from cellcascade.generation.messages import POLL_CORE
+from cellcascade.generation.operator_messages import GET_STATUS, CoreStatus
+from cellcascade.generation.registry_messages import READ_REGISTRY, RegistryStatus
+from cellcascade.hub.generations.registry_client import RegistryClient
+from cellcascade.hub.generations.state import HubGenerationState
 from cellcascade.lab.bench.core import build_fleet
 from cellcascade.lab.bench.core_processes import CoreProcesses
 from cellcascade.lab.scenario.topology import reserve_address_block
 from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.http.transport import HttpTransport
-from cellcascade.link.rpc import Empty, Method, Router
+from cellcascade.link.rpc import Empty, Method, Peer, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
+from cellcascade.telemetry.messages import REPORT_HUB
+from tests.core.support import SITE_IDS, build_pair
+from tests.core.virtual_core import run_on_core
+from tests.telemetry.support import run_components
 
 GET_ITERATION = Method("test.iteration.v1", Empty, int, (Role.HUB,))
 CALL_COUNT = 40
@@ -71,9 +82,9 @@ async def test_site_starts_few_hub_calls_per_iteration_but_more_than_it_accepts_
     async def get_iteration(peer, request):
         return iterations.index
 
-    async def wait_for_all_calls(peer):
+    async def wait_for_all_calls(peer, method_name):
         await barrier.wait()
-        await CoreHttpServer.wait_for_admission(http_server, peer)
+        await CoreHttpServer.wait_for_admission(http_server, peer, method_name)
 
     router, barrier = Router(), asyncio.Barrier(CALL_COUNT)
     router.add_handler(GET_ITERATION, get_iteration)
@@ -88,6 +99,46 @@ async def test_site_starts_few_hub_calls_per_iteration_but_more_than_it_accepts_
     await asyncio.wait([server])
     assert max(Counter(indices).values()) <= MAX_HUB_CALLS_PER_ITERATION <= CALL_COUNT / 5
     assert max(indices) - min(indices) <= CALL_COUNT / 3
+
+
+async def test_poll_does_not_queue_behind_reports(core):
+    server, peer = CoreHttpServer(create_context(core), core.load_credentials("core-a"), Router()), Peer("m", Role.HUB)
+    reports = [asyncio.create_task(server.wait_for_admission(peer, REPORT_HUB.name)) for _ in range(CALL_COUNT)]
+    await asyncio.create_task(server.wait_for_admission(peer, POLL_CORE.name))
+    assert sum(report.done() for report in reports) <= 2 * MAX_HUB_CALLS_PER_ITERATION
+    await asyncio.gather(*reports)
+
+
+@run_on_core()
+async def test_publish_succeeds_on_sites_that_need_longer_than_a_call_timeout(core):
+    for site_id in SITE_IDS:
+        core.nodes[site_id].router.add_guard(GET_STATUS, lambda: asyncio.sleep(1.5 * CALL_TIMEOUT_S))
+
+    assert await core.client.publish_models(build_pair(1), skip_canary=True) == 2
+
+
+def test_slow_registry_read_is_neither_repeated_on_other_routes_nor_cancelled():
+    fleet, calls = build_fleet(1, 1), []
+
+    async def send_request(site_id, name, *arguments):
+        calls.append(name)
+        await asyncio.sleep(1.5)
+        calls.append("answered")
+        return msgspec.msgpack.encode(RegistryStatus())
+
+    async def read_registry():
+        transport = mock.Mock(chunk_bytes=1, send_request=send_request)
+        transport.call_method = partial(Transport.call_method, transport)
+        state = HubGenerationState("hub-0-a", mock.Mock())
+        client = RegistryClient(NodeContext("hub-0-a", fleet, VirtualDisk(), mock.Mock()), transport, state)
+        async with run_components(client):
+            await asyncio.sleep(5)
+            assert calls == [READ_REGISTRY.name, "answered"]
+            await client.refresh_status(hold_s=1)  # A tower waits, so each route is tried.
+            await asyncio.sleep(5)
+        assert calls.count("answered") == 5
+
+    VirtualLoop(0).run_coroutine(read_registry())
 
 
 async def test_status_and_later_calls_do_not_wait_for_a_dead_site(core):

@@ -4,8 +4,8 @@ import msgspec
 from msgspec.msgpack import encode
 
 from cellcascade.core.dashboard.fleet_metrics import list_hub_samples
-from cellcascade.core.fleet_status import HubTotals
 from cellcascade.generation.operator_messages import CoreStatus
+from cellcascade.telemetry.node_reports import HubTotals
 from cellcascade.telemetry.problems import build_status_document, list_problems
 from cellcascade.telemetry.summarizer import FleetSummarizer, NodeState
 from tests.telemetry.support import build_fleet, build_report

@@ -1,6 +1,5 @@
 import asyncio
 from functools import partial
-from unittest import mock
 
 import msgspec
 import pytest
@@ -12,7 +11,6 @@ from cellcascade.config.telemetry import TelemetrySettings
 from cellcascade.core.dashboard.fleet_metrics import list_hub_samples
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.generation.load_report import LoadReport
-from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.rpc import Peer, RejectedError, Router
 from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.action_costs import CostComparison
@@ -169,7 +167,7 @@ async def test_reports_of_core_nodes_carry_versions_and_bounded_conditions():
     ]
     async with run_components(*reporters):
         await wait_until(lambda: site.status.create_summarizer().states.keys() == {"core-a", "witness"})
-        report = site.status.create_summarizer().states["witness"].report
+        report = site.status.create_summarizer().states["witness"].newest
         assert (report.software_version, report.settings_version) == (__version__, 7)
         assert report.conditions == {f"problem_{index}": "x" * 300 for index in range(8)}
 
@@ -223,31 +221,6 @@ def test_reports_are_compatible_with_release_0_4_3_in_both_directions():
     assert msgspec.msgpack.decode(forwarded, type=NodeReport) == build_report(1, {}, round_trip_ms=9)
 
 
-def test_requests_share_one_summary_which_a_large_fleet_renews_in_advance():
-    async def request_summaries():
-        site, loop = CoreSite(build_fleet((3000,))), asyncio.get_running_loop()
-        report = HubReport(build_report(1, {}), dict.fromkeys(site.context.fleet.towers_by_id, build_report(1, {})))
-        await DirectTransport(Peer("hub-0-a", Role.HUB), {"core": site.router}).call_method("core", REPORT_HUB, report)
-        first, second = await asyncio.gather(site.status.get_summary(), site.status.get_summary())
-        assert first is second and first.towers.connected_count == 3000
-        refresh = loop.create_task(site.status.refresh_summary())
-        await asyncio.sleep(20)
-        with mock.patch.object(site.status, "create_summarizer", side_effect=AssertionError):
-            assert (await site.status.get_summary()).towers.connected_count == 0
-        refresh.cancel()
-
-    VirtualLoop(0).run_coroutine(request_summaries())
-
-
-async def test_request_does_not_wait_for_the_renewal_of_a_summary_that_has_just_expired():
-    status = CoreSite(build_fleet()).status
-    for age_s, is_reused in [(150, True), (250, False)]:
-        previous = await status.get_summary(100)
-        status._summary_time_s -= age_s
-        renewed, concurrent = await asyncio.gather(status.get_summary(100), status.get_summary(100))
-        assert renewed is not previous and concurrent is (previous if is_reused else renewed)
-
-
 async def test_hub_reports_follow_the_sites_of_the_fleet_file():
     fleet = build_fleet(telemetry=TelemetrySettings(report_interval_s=0.02))
     site, router = CoreSite(fleet, "core-b"), Router()
@@ -273,7 +246,7 @@ async def test_site_exports_the_actions_and_the_cost_regressions_of_a_hub():
 
     samples = list_hub_samples(site.get_summary().hubs[0], site.status.compute_hub_totals("hub-0"), released=1)
 
-    lines = format_samples("", samples).decode().splitlines()
+    lines = b"".join(format_samples("", samples)).decode().splitlines()
     assert 'fleet_actions_total{action="0",decision_type="handoff",hub="hub-0"} 8.0' in lines
     assert 'fleet_actions_total{action="1",decision_type="interference",hub="hub-0"} 6.0' in lines
     assert 'fleet_cost_regression{decision_type="interference",hub="hub-0",model="tower"} 1.0' in lines

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from cellcascade.cli.status import _format_nodes, _format_status
 from cellcascade.core.dashboard.fleet_metrics import list_hub_samples
-from cellcascade.core.fleet_status import HubTotals
+from cellcascade.telemetry.node_reports import HubTotals
 from cellcascade.telemetry.problems import list_problems
 from cellcascade.telemetry.summarizer import FleetSummarizer, NodeState
 from tests.telemetry.support import build_fleet, build_report

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import tempfile
-from collections import deque
+from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
@@ -53,6 +53,8 @@ from cellcascade.storage.file_disk import FileDisk
 
 DEFAULT_TIMEOUT_S = 30.0
 CALL_TIMEOUT_S = 3.0
+PROBE_TIMEOUTS_S = (CALL_TIMEOUT_S, CALL_TIMEOUT_S, 2 * CALL_TIMEOUT_S, 4 * CALL_TIMEOUT_S)
+"""Of `publish`, by the failed probes of a site. The first detect a dead site quickly, and the last suit a slow one."""
 COPY_TIMEOUT_S = 1800.0
 """Covers the copy of a generation or a validation set to a second core node, or of a rollback's weights to a hub."""
 DOWNLOAD_STALL_TIMEOUT_S = 300.0
@@ -197,9 +199,15 @@ class CoreClient:
         total_bytes = sum(ref.size_bytes for ref in contents)
         timeout_s = compute_disk_timeout_s(total_bytes)
 
+        probe_counts = Counter[str]()
+
         async def advance_import(site_id: str) -> int | None:
-            # The short timeout of this call detects a dead site quickly.
-            await self.transport.call_method(site_id, messages.GET_STATUS, Empty())
+            probe_timeout_s = PROBE_TIMEOUTS_S[min(probe_counts[site_id], len(PROBE_TIMEOUTS_S) - 1)]
+            try:
+                await self.transport.call_method(site_id, messages.GET_STATUS, Empty(), probe_timeout_s)
+            except UnreachableError:
+                probe_counts[site_id] += 1
+                raise
             response = await self.transport.call_method(site_id, messages.PUBLISH, request, timeout_s)
             remaining_bytes = sum(ref.size_bytes for ref in response.missing)
             has_specs = not set(spec_refs) & set(response.missing)  # Until then, the core cannot list the tensors.

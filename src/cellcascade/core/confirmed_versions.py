@@ -24,11 +24,11 @@ class ConfirmedVersions:
         router.add_handler(GET_STORED_VERSIONS, self._get_versions)
 
     async def save_versions(self, newest_version: int) -> None:
-        """Decode only the reports of nodes that are behind `newest_version`, which also bounds what a node claims."""
+        """`newest_version` bounds what a node claims."""
         versions, changes = self._versions, {}
         for node_id, reports in self._status.get_known_nodes().items():
             stored = versions.get(node_id, 0)
-            if stored < newest_version and (version := min(reports.newest.settings_version, newest_version)) > stored:
+            if stored < newest_version and (version := min(reports.settings_version, newest_version)) > stored:
                 changes[node_id] = version
         if changes:
             versions = {key: item for key, item in (versions | changes).items() if self._context.fleet.get_role(key)}

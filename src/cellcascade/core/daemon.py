@@ -1,6 +1,7 @@
 """The core daemon: a site or the witness."""
 
 import contextlib
+import gc
 import time
 from pathlib import Path
 
@@ -30,6 +31,8 @@ from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.endpoints import HttpEndpoints
 
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+YOUNG_GC_THRESHOLD = 50_000
+"""With the default, the objects of pending calls survive into the old generation, and cause full collections."""
 
 
 async def run_core(
@@ -42,6 +45,7 @@ async def run_core(
         context.volatile = watermark = WatermarkDisk(context.volatile.root)
         if watermark.clear_restored_stamp():
             context.log.emit_event("watermark_restored", "warning", directory=str(watermark.root))
+    gc.set_threshold(YOUNG_GC_THRESHOLD)
     router = Router()
     components: list[Component] = [
         HeapTrimmer(),

@@ -53,7 +53,7 @@ class FormatGate:
         return [
             node_id
             for node_id in node_ids
-            if (connected[node_id].newest.fleet_format < FLEET_FORMAT if node_id in connected else is_starting)
+            if (connected[node_id].fleet_format < FLEET_FORMAT if node_id in connected else is_starting)
         ]
 
     async def _raise_fleet_format(self, leadership: Leadership) -> None:

@@ -70,7 +70,7 @@ class OperatorService:
 
     def get_status(self) -> messages.CoreStatus:
         """Return what this site knows, without confirming it with a quorum."""
-        state = self._releaser.add_current_scores(self._replica.snapshot.state, allow_cached=True)
+        state = self._releaser.add_current_scores(self._replica.snapshot.state)
         release = state.release if state.release.head else None
         leader_id = self._leadership.get_leader_id()
         return messages.CoreStatus(

@@ -69,6 +69,7 @@ class CoreService:
             BackupService(context, router, replica, leadership, coordinator, keyring)
             add_registry_handlers(context, router, replica, leadership)
             self._runners += [
+                self.fleet_status.run,
                 client.run,
                 writer.run,
                 FoldFinalizer(context, replica, leadership, writer, releaser).run,

@@ -213,8 +213,8 @@ class CoreSettingsService(SettingsSync):
         progress = {}
         for node_id, reports in self._fleet_status.get_connected_nodes().items():
             problems = filter(None, map(reports.newest.conditions.get, PROBLEM_CONDITIONS))
-            progress[node_id] = NodeProgress(reports.newest.settings_version, next(problems, None))
+            progress[node_id] = NodeProgress(reports.settings_version, next(problems, None))
         return progress
 
     async def _get_reported_versions(self, peer: Peer, request: Empty) -> dict[str, int]:
-        return {key: reports.newest.settings_version for key, reports in self._fleet_status.get_known_nodes().items()}
+        return {key: reports.settings_version for key, reports in self._fleet_status.get_known_nodes().items()}

@@ -228,7 +228,11 @@ class HttpEndpoints:
         if self._list_extra_samples:
             samples += await self._list_extra_samples()
         prefix = f"cellcascade_{self._context.fleet.get_role(self._context.node_id)}_"
-        return web.Response(body=format_samples(prefix, samples), headers={"Content-Type": CONTENT_TYPE})
+        parts = []
+        for part in format_samples(prefix, samples):
+            parts.append(part)
+            await asyncio.sleep(0)
+        return web.Response(body=b"".join(parts), headers={"Content-Type": CONTENT_TYPE})
 
 
 def _create_request(request_factory: Callable[..., web.BaseRequest], *arguments: Any) -> web.BaseRequest:

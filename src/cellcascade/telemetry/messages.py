@@ -140,8 +140,17 @@ class HubReport(msgspec.Struct, frozen=True, array_like=True):
     machine: NodeReport
     towers: dict[str, NodeReport]
     """By tower ID. The core ignores the IDs that are neither towers nor guests of the sender's hub."""
+    unchanged_ids: list[str] = []
+    """The other towers that have reported. Their reports are omitted, as the site's last ReportResponse allows."""
+
+
+class ReportResponse(PendingQueries, frozen=True, omit_defaults=True):
+    refresh_interval_ms: Unsigned = 0
+    """How often the site needs the report of a tower whose state is unchanged. 0 requests every report."""
+    requested_ids: frozenset[str] = frozenset()
+    """The towers whose next report the site needs in any case."""
 
 
 REPORT_TOWER = Method("telemetry.tower.v2", NodeReport, PendingQueries, (Role.TOWER,))
-REPORT_HUB = Method("telemetry.hub.v2", HubReport, PendingQueries, (Role.HUB,))
+REPORT_HUB = Method("telemetry.hub.v2", HubReport, ReportResponse, (Role.HUB,))
 REPORT_CORE = Method("telemetry.core.v1", NodeReport, Empty, (Role.CORE,))

@@ -21,6 +21,7 @@ LABEL_NAMES = {
     "actions_total": "decision_type:action",
 }
 """The names of the labels whose values follow the colons in a metric's key. The default is `kind`."""
+_SAMPLES_PER_PART = 500
 _HISTOGRAM_NAME = "escalation_stage_seconds"
 
 
@@ -77,19 +78,24 @@ def list_histogram_samples(prefix: str, histograms: Histograms, labels: dict[str
         yield Sample(f"{name}_sum", sum_ms / 1000, stage_labels)
 
 
-def format_samples(prefix: str, samples: Iterable[Sample]) -> bytes:
-    families: dict[str, Metric] = {}
-    for key, value, labels in samples:
-        name, _, label_value = key.partition(":")
-        if label_value:
-            names = LABEL_NAMES.get(name.removeprefix("fleet_"), "kind").split(":")
-            labels = labels | dict(zip(names, label_value.split(":", len(names) - 1), strict=True))
-        family = name.rpartition("_")[0] if _HISTOGRAM_NAME in name else name
-        if family not in families:
-            description = f"{family.replace('_', ' ').capitalize()}."
-            families[family] = Metric(prefix + family.removesuffix("_total"), description, _get_type(family))
-        families[family].add_sample(prefix + name, labels, value)
-    return generate_latest(_Collector([families[name] for name in sorted(families)]))
+def format_samples(prefix: str, samples: Iterable[Sample]) -> Iterator[bytes]:
+    """Yield the text in parts, so that an event loop can run between them. A large fleet has 30,000 samples."""
+    families: dict[str, list[Sample]] = {}
+    for sample in samples:
+        name = sample.key.partition(":")[0]
+        families.setdefault(name.rpartition("_")[0] if _HISTOGRAM_NAME in name else name, []).append(sample)
+    for family, members in sorted(families.items()):
+        description = f"{family.replace('_', ' ').capitalize()}."
+        for start in range(0, len(members), _SAMPLES_PER_PART):
+            metric = Metric(prefix + family.removesuffix("_total"), description, _get_type(family))
+            for key, value, labels in members[start : start + _SAMPLES_PER_PART]:
+                name, _, label_value = key.partition(":")
+                if label_value:
+                    names = LABEL_NAMES.get(name.removeprefix("fleet_"), "kind").split(":")
+                    labels = labels | dict(zip(names, label_value.split(":", len(names) - 1), strict=True))
+                metric.add_sample(prefix + name, labels, value)
+            text = generate_latest(_Collector([metric]))
+            yield text.split(b"\n", 2)[2] if start else text  # Only the first part has the HELP and TYPE lines.
 
 
 def _get_type(name: str) -> str:

@@ -31,10 +31,10 @@ from cellcascade.telemetry.messages import (
     REPORT_CORE,
     REPORT_HUB,
     REPORT_TOWER,
-    HubReport,
     NodeReport,
 )
 from cellcascade.telemetry.metrics import Sample, list_histogram_samples, list_quality_samples
+from cellcascade.telemetry.report_filter import ReportFilter
 
 TOWER_REPORT_TIMEOUT_S = 1.0
 """Short enough that a tower passes two dead machines before the core counts it as disconnected."""
@@ -134,7 +134,7 @@ class TowerTelemetry:
 
 
 class HubTelemetry:
-    """Forwards the newest report of each tower to both core sites, because either may lead."""
+    """Forwards the towers' newest reports to both core sites, because either may lead."""
 
     def __init__(
         self,
@@ -158,7 +158,7 @@ class HubTelemetry:
     async def _report_to_site(self, site_id: str) -> None:
         self._unsent_by_site.setdefault(site_id, {})
         try:
-            await _send_reports(self._context, partial(self._send_report, site_id))
+            await _send_reports(self._context, partial(self._send_report, site_id, ReportFilter()))
         finally:
             del self._unsent_by_site[site_id]
             self.queries_by_site.pop(site_id, None)
@@ -178,7 +178,7 @@ class HubTelemetry:
             raise RetryLaterError("a core site is unreachable")
         return PendingQueries(queries)
 
-    async def _send_report(self, site_id: str, report: NodeReport) -> None:
+    async def _send_report(self, site_id: str, report_filter: ReportFilter, report: NodeReport) -> None:
         """A failed report is not repeated: the core would take an old report as proof that its tower is connected."""
         towers, self._unsent_by_site[site_id] = self._unsent_by_site[site_id], {}
         worker_count = self._context.fleet.machines_by_id[self._context.node_id].worker_count
@@ -186,7 +186,10 @@ class HubTelemetry:
         percents = tuple(None if ratio is None else round(100 * ratio) for ratio in ratios)
         report = replace(report, loads=self._get_load_reports(), worker_utilization_percents=percents)
         try:
-            response = await self._transport.call_method(site_id, REPORT_HUB, HubReport(report, towers))
+            response = await self._transport.call_method(
+                site_id, REPORT_HUB, report_filter.build_report(report, towers)
+            )
+            report_filter.handle_response(response)
             self.queries_by_site[site_id] = response.queries
             self._unreachable_site_ids.discard(site_id)
         except CallError:

@@ -4,8 +4,8 @@ import heapq
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
 from functools import cache, reduce
 from operator import iadd
 from typing import NamedTuple
@@ -54,13 +54,13 @@ _EXAMPLE_NODE_COUNT = 3
 
 
 class NodeState(msgspec.Struct, frozen=True, gc=False):
-    encoded_report: bytes
-    encoded_previous_report: bytes
-    """Equal to `encoded_report` if that is the first of its boot."""
+    encoded_newest: bytes
+    encoded_preceding: bytes
+    """The report of the same boot before `newest`, of any generation; `newest` if there is none."""
 
     @property
-    def report(self) -> NodeReport:
-        return decode_report(self.encoded_report)
+    def newest(self) -> NodeReport:
+        return decode_report(self.encoded_newest)
 
 
 class _Totals(NamedTuple):
@@ -87,6 +87,19 @@ class _Totals(NamedTuple):
     """The ID and the link's rate of each tower that runs on its standby."""
 
 
+_Explanations = dict[str, dict[str, str]]
+"""By the name of a condition or a drifted input, and by node ID."""
+
+
+class HubResult(NamedTuple):
+    """One hub's part of the fleet's summary."""
+
+    summary: HubSummary
+    totals: _Totals
+    conditions: _Explanations
+    drifted_inputs: _Explanations
+
+
 @dataclass(frozen=True)
 class FleetSummarizer:
     fleet: Fleet
@@ -95,36 +108,21 @@ class FleetSummarizer:
     hub_scores: Mapping[str, Scores]
     """By tower ID. Empty on a site that has not folded a round."""
 
-    _hub_results: list[tuple[HubSummary, _Totals]] = field(default_factory=list)
-    _ids_by_condition: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
-    _ids_by_drifted_input: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
-    """Both hold the nodes of `_hub_results`."""
-
-    def summarize_next_hub(self) -> bool:
-        """Do one step of `summarize_fleet` in advance. Return False if no hub is left."""
-        if (index := len(self._hub_results)) < len(self.fleet.hubs):
-            self._hub_results.append(self._summarize_hub(self.fleet.hubs[index]))
-        return index < len(self.fleet.hubs)
-
-    def summarize_fleet(self) -> FleetSummary:
-        while self.summarize_next_hub():
-            pass
-        columns = zip(self._compute_totals([]), *(totals for _, totals in self._hub_results), strict=True)
+    def summarize_fleet(self, results: Sequence[HubResult] = ()) -> FleetSummary:
+        """`results` are those of all hubs, if they were computed in advance."""
+        results = results or [self.summarize_hub(hub) for hub in self.fleet.hubs]
+        columns = zip(self._compute_totals([]), *(result.totals for result in results), strict=True)
         totals = _Totals(*(reduce(iadd, column) for column in columns))
         guest_rates_mbps = defaultdict(list)
         for tower_id, rate_mbps in totals.failover_rates_mbps:
-            guest_rates_mbps[self.fleet.standby_hub_ids[tower_id]].append(rate_mbps)
-        hubs = [self._add_guests(summary, guest_rates_mbps[summary.id]) for summary, _ in self._hub_results]
+            guest_rates_mbps[self.fleet.standby_hub_ids.get(tower_id)].append(rate_mbps)
+        hubs = [self._add_guests(result.summary, guest_rates_mbps[result.summary.id]) for result in results]
         cores = [self._summarize_node(core.id) for core in self.fleet.cores]
         core_ids = [core.id for core in cores if core.id in self.states]
-        self._count_conditions(core_ids)
-        conditions = {
-            name: self._summarize_condition(name, ids) for name, ids in sorted(self._ids_by_condition.items())
-        }
-        inputs = sorted(self._ids_by_drifted_input.items(), key=lambda item: (-len(item[1]), item[0]))
-        drifted = {
-            name: self._summarize_condition(DRIFT_CONDITION, ids) for name, ids in inputs[:MAX_LISTED_INPUT_COUNT]
-        }
+        core_conditions, _ = self._list_conditions(core_ids)
+        conditions = _summarize_conditions([core_conditions, *(result.conditions for result in results)])
+        inputs = _summarize_conditions([result.drifted_inputs for result in results])
+        drifted = dict(sorted(inputs.items(), key=lambda item: -item[1].node_count)[:MAX_LISTED_INPUT_COUNT])
         has_outage = any(hub.is_unreachable and hub.towers.connected_count < hub.towers.tower_count for hub in hubs)
         node_counts = _add_node_counts([self._count_nodes(core_ids), *(hub.nodes for hub in hubs)])
         return FleetSummary(self._summarize_group(totals), hubs, cores, node_counts, conditions, has_outage, drifted)
@@ -180,7 +178,7 @@ class FleetSummarizer:
     def _matches_report(self, node_id: str, query: str) -> bool:
         if node_id not in self.states:
             return False
-        report = self.states[node_id].report
+        report = self.states[node_id].newest
         if query == VOLATILE_WATERMARK_QUERY:
             return not report.has_persistent_watermark
         if (state := self._get_standby_state(node_id, report)) and query == f"standby_{state}":
@@ -190,30 +188,26 @@ class FleetSummarizer:
         return query == report.software_version or any(query in name for name in report.conditions)
 
     def _count_nodes(self, connected_ids: Iterable[str]) -> NodeCounts:
-        reports = [self.states[node_id].report for node_id in connected_ids]
+        reports = [self.states[node_id].newest for node_id in connected_ids]
         return NodeCounts(
             dict(sorted(Counter([report.software_version for report in reports]).items())),
             dict(sorted(Counter([report.settings_version for report in reports]).items())),
             sum([not report.has_persistent_watermark for report in reports]),
         )
 
-    def _count_conditions(self, connected_ids: Iterable[str]) -> dict[str, int]:
-        """Return the number of nodes with each condition, and add the nodes to the fleet's groups."""
-        counts: Counter[str] = Counter()
+    def _list_conditions(self, connected_ids: Iterable[str]) -> tuple[_Explanations, _Explanations]:
+        """Return the nodes' conditions, and their drifted inputs."""
+        conditions: _Explanations = {}
+        inputs: _Explanations = {}
         for node_id in connected_ids:
-            report = self.states[node_id].report
-            for name in report.conditions:
-                counts[name] += 1
-                self._ids_by_condition[name].add(node_id)
+            report = self.states[node_id].newest
+            for name, explanation in report.conditions.items():
+                conditions.setdefault(name, {})[node_id] = explanation
             for name in report.drifted_inputs:
-                self._ids_by_drifted_input[name].add(node_id)
-        return dict(sorted(counts.items()))
+                inputs.setdefault(name, {})[node_id] = report.conditions.get(DRIFT_CONDITION, "")
+        return conditions, inputs
 
-    def _summarize_condition(self, name: str, node_ids: set[str]) -> ConditionSummary:
-        first_ids = heapq.nsmallest(_EXAMPLE_NODE_COUNT, node_ids)
-        return ConditionSummary(len(node_ids), first_ids, self.states[first_ids[0]].report.conditions.get(name, ""))
-
-    def _summarize_hub(self, hub: Hub) -> tuple[HubSummary, _Totals]:
+    def summarize_hub(self, hub: Hub) -> HubResult:
         tower_ids = [tower.id for tower in self.fleet.towers_by_hub_id[hub.id]]
         totals = self._compute_totals(tower_ids)
         towers, degraded_ids = self._summarize_group(totals), set(totals.degraded_ids)
@@ -221,8 +215,9 @@ class FleetSummarizer:
         home_rate_mbps = max(towers.traffic.link_mbps - sum(failover_rates_mbps.values()), 0.0)
         machines = [self._summarize_node(machine.id) for machine in hub.machines]
         node_ids = [key for key in (*tower_ids, *(machine.id for machine in hub.machines)) if key in self.states]
-        reports = (self.states[node_id].report for node_id in node_ids)
+        reports = (self.states[node_id].newest for node_id in node_ids)
         expiry_times = filter(None, (report.certificate_expiry_timestamp_seconds for report in reports))
+        conditions, drifted_inputs = self._list_conditions(node_ids)
         summary = HubSummary(
             id=hub.id,
             machines=machines,
@@ -235,17 +230,17 @@ class FleetSummarizer:
             standby_tower_indices=[index for index, key in enumerate(tower_ids) if key in failover_rates_mbps],
             is_unreachable=all(machine.generation is None for machine in machines),
             nodes=self._count_nodes(node_ids),
-            condition_counts=self._count_conditions(node_ids),
+            condition_counts={name: len(nodes) for name, nodes in sorted(conditions.items())},
             max_worker_utilization=max(
                 (ratio for node in machines for ratio in node.worker_utilizations if ratio is not None), default=None
             ),
         )
-        return summary, totals
+        return HubResult(summary, totals, conditions, drifted_inputs)
 
     def _compute_totals(self, node_ids: list[str]) -> _Totals:
         connected_ids = [node_id for node_id in node_ids if node_id in self.states]
-        reports = [self.states[node_id].report for node_id in connected_ids]
-        previous_reports = [decode_report(self.states[key].encoded_previous_report) for key in connected_ids]
+        reports = [self.states[node_id].newest for node_id in connected_ids]
+        previous_reports = [decode_report(self.states[key].encoded_preceding) for key in connected_ids]
         pairs = list(zip(previous_reports, reports, strict=True))
         intervals_ms = np.array([later.uptime_ms - earlier.uptime_ms for earlier, later in pairs])
         rates = 1000 * compute_increments(pairs) / np.maximum(intervals_ms, 1)[:, None]
@@ -300,7 +295,7 @@ class FleetSummarizer:
         standby_id = self.fleet.standby_hub_ids.get(node_id)
         if node_id not in self.states:
             return NodeSummary(node_id, None, group.traffic, 0.0, None, 0, standby_hub=standby_id)
-        report = self.states[node_id].report
+        report = self.states[node_id].newest
         return NodeSummary(
             id=node_id,
             generation=report.generation,
@@ -332,7 +327,7 @@ class FleetSummarizer:
         return math.inf
 
     def _get_generation(self, node_id: str) -> int | None:
-        return self.states[node_id].report.generation if node_id in self.states else None
+        return self.states[node_id].newest.generation if node_id in self.states else None
 
     def _summarize_traffic(self, totals: _Totals) -> Traffic:
         rates: dict[str, float] = dict(zip(COUNTER_NAMES, totals.rates.tolist(), strict=True))
@@ -357,6 +352,15 @@ class FleetSummarizer:
         combine = np.maximum if self.fleet.links.budget_per_direction else np.add
         bytes_per_s: Rates = combine(*(_sum_counters(rates, name) for name in LINK_COUNTERS))
         return bytes_per_s * 8 / 1e6
+
+
+def _summarize_conditions(parts: list[_Explanations]) -> dict[str, ConditionSummary]:
+    summaries = {}
+    for name in sorted({name for part in parts for name in part}):
+        explanations = {key: text for part in parts for key, text in part.get(name, {}).items()}
+        first_ids = heapq.nsmallest(_EXAMPLE_NODE_COUNT, explanations)
+        summaries[name] = ConditionSummary(len(explanations), first_ids, explanations[first_ids[0]])
+    return summaries
 
 
 def _add_node_counts(parts: list[NodeCounts]) -> NodeCounts:

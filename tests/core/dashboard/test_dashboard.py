@@ -33,6 +33,7 @@ from tests.telemetry.support import (
     build_report,
     create_context,
     find_free_port,
+    run_components,
     run_listener,
 )
 from tests.waiting import wait_until
@@ -80,7 +81,7 @@ async def site():
         TrialProgress(5, "fleet", 1, 9, 4, 0, "evidence"),
     )
     context.conditions["disk_full"] = "no space"
-    dashboard = Dashboard(context, FleetStatus(context, router), lambda: overview)
+    dashboard = Dashboard(context, fleet_status := FleetStatus(context, router), lambda: overview)
 
     async def send_reports(hub, uptime_s, generation):
         rates = {"decisions_total": 100, "escalated_total": 5, "fallbacks_total:timeout": 5 * (hub.id == "hub-7")}
@@ -112,6 +113,7 @@ async def site():
         await send_reports(hub, 1, 5)
         await send_reports(hub, 2, 5)
     async with contextlib.AsyncExitStack() as stack:
+        await stack.enter_async_context(run_components(fleet_status))
         await stack.enter_async_context(run_listener(dashboard, port))
         yield SimpleNamespace(
             url=f"http://127.0.0.1:{port}", fleet=fleet, send_reports=send_reports, stop_listener=stack.aclose

@@ -12,7 +12,8 @@ from cellcascade.generation.load_report import LoadReport
 from cellcascade.link.rpc import CallError
 from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.scores import HeadScore
-from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_HUB, HubReport, NodeReport
+from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_HUB, NodeReport
+from cellcascade.telemetry.report_filter import ReportFilter
 from tests.core.support import MACHINE_IDS, SITE_IDS
 
 STEP_S = 0.5
@@ -49,6 +50,7 @@ class ScriptedFleet:
         self.replayed_row_count = 256
         self.get_report_changes = lambda tower_id, content: {}
         self.towers_by_generation = defaultdict(set)
+        self._filters = defaultdict(ReportFilter)
         self._core, self._random = core, np.random.default_rng(seed)
         self._metrics = {tower_id: Counter() for tower_id in core.network.fleet.towers_by_id}
         core.nodes["admin"].process.spawn_task(self._run())
@@ -67,14 +69,16 @@ class ScriptedFleet:
                         self._serve_requests(tower_id, release)
                 towers = {key: self._build_report(key) for key in self._metrics if key not in self.disconnected_ids}
                 for machine_id in sorted(set(MACHINE_IDS) - self.disconnected_ids):
-                    report = HubReport(self._build_machine_report(machine_id, release), towers)
-                    towers = {}
+                    report = self._build_machine_report(machine_id, release)
                     for site_id in SITE_IDS:
-                        tasks.create_task(self._send_report(machine_id, site_id, report))
+                        tasks.create_task(self._send_report(machine_id, site_id, report, towers))
+                    towers = {}
 
-    async def _send_report(self, machine_id, site_id, report):
+    async def _send_report(self, machine_id, site_id, report, towers):
+        report_filter = self._filters[machine_id, site_id]
         with contextlib.suppress(CallError):
-            await self._core.nodes[machine_id].call_method(site_id, REPORT_HUB, report)
+            request = report_filter.build_report(report, towers)
+            report_filter.handle_response(await self._core.nodes[machine_id].call_method(site_id, REPORT_HUB, request))
 
     def _serve_requests(self, tower_id, release):
         metrics = self._metrics[tower_id]

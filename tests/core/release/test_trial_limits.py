@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from cellcascade.core import fleet_status
 from cellcascade.core.release.selection import rank_towers
 from tests.core.release.scripted_fleet import Behavior, ScriptedFleet
 from tests.core.release.test_trials import (
@@ -143,3 +144,21 @@ async def test_hub_model_that_answers_a_few_of_few_escalations_does_not_pass(cor
     await core.client.publish_models(build_pair(1))
 
     assert "unanswered" in (await wait_for_verdict(core)).reason
+
+
+@pytest.mark.parametrize(
+    ("behavior", "expected"), [(HEALTHY, "healthy"), (WEAK, "rejected"), (Behavior(shed_share=0.08), "rejected")]
+)
+def test_trial_in_a_large_fleet_does_not_wait_for_the_refresh_of_its_towers(monkeypatch, behavior, expected):
+    tower_count, refresh_interval_s = 250, 600
+    monkeypatch.setattr(fleet_status, "MAX_ON_DEMAND_TOWER_COUNT", 0)
+    monkeypatch.setattr(fleet_status, "REFRESHED_TOWERS_PER_S", tower_count / refresh_interval_s)
+
+    @run_on_core(tower_count=tower_count)
+    async def run_trial(core):
+        await start_fleet(core, behavior)
+        async with asyncio.timeout(refresh_interval_s / 10):
+            await core.client.publish_models(build_pair(1))
+            assert (await wait_for_verdict(core)).verdict == expected
+
+    run_trial()

@@ -28,7 +28,7 @@ async def test_each_final_action_is_counted_once(tower, client):
     assert (
         Counter({(key, action): count for key in DecisionType for action, count in enumerate(counts[key])}) == expected
     )
-    text = format_samples("", list_node_samples(tower.context)).decode()
+    text = b"".join(format_samples("", list_node_samples(tower.context))).decode()
     assert f'actions_total{{action="1",decision_type="handoff"}} {expected[0, 1]}.0' in text
 
 

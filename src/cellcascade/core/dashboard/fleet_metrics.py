@@ -4,10 +4,9 @@ import math
 from collections.abc import Iterator
 from typing import get_args
 
-from cellcascade.core.fleet_status import HubTotals
 from cellcascade.generation.operator_messages import CoreStatus
-from cellcascade.model.training.action_costs import find_confirmed_regression
 from cellcascade.telemetry.metrics import Sample, list_histogram_samples, list_quality_samples
+from cellcascade.telemetry.node_reports import HubTotals
 from cellcascade.telemetry.problems import has_read_state
 from cellcascade.telemetry.summary import HubSummary, StandbyState
 
@@ -65,9 +64,8 @@ def list_hub_samples(hub: HubSummary, totals: HubTotals, released: int) -> Itera
         yield Sample("fleet_software_nodes", count, labels | {"version": software_version})
     for settings_version, count in hub.nodes.settings_versions.items():
         yield Sample("fleet_settings_nodes", count, labels | {"version": str(settings_version)})
-    for decision_type in sorted({item.decision_type for part in totals.cost_comparisons for item in part}):
-        regression = find_confirmed_regression(totals.cost_comparisons, decision_type, min_other_row_count=1)
+    for decision_type, has_regression in totals.cost_regressions.items():
         type_labels = labels | {"model": "tower", "decision_type": decision_type.label}
-        yield Sample("fleet_cost_regression", int(regression is not None), type_labels)
+        yield Sample("fleet_cost_regression", int(has_regression), type_labels)
     yield from list_quality_samples("fleet_", hub.towers.quality, labels | {"model": "tower"})
     yield from list_quality_samples("fleet_", hub.towers.hub_quality, labels | {"model": "hub"})

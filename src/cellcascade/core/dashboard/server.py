@@ -53,7 +53,6 @@ class Dashboard:
         ]
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(HttpEndpoints(self._context, routes, self._list_samples).run())
-            tasks.create_task(self._fleet_status.refresh_summary())
             while self._context.fleet.get_node(self._context.node_id).http_port:
                 await asyncio.sleep(TREND_INTERVAL_S)
                 self._trend.append(_create_trend_point(await self._fleet_status.get_summary(), self._get_overview()))

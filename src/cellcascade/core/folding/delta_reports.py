@@ -5,10 +5,12 @@ import itertools
 from collections import OrderedDict
 from dataclasses import dataclass
 
-from cellcascade.core.fleet_status import DISCONNECT_INTERVAL_COUNT, FleetStatus, NodeReports
+from cellcascade.config.fleet import Fleet, Tower
+from cellcascade.core.fleet_status import DISCONNECT_INTERVAL_COUNT, FleetStatus
 from cellcascade.delta.records import DeltaId, Refusal, RefusalReason
 from cellcascade.generation.operator_messages import DeltaReport
 from cellcascade.node.context import NodeContext
+from cellcascade.telemetry.node_reports import NodeReports
 
 MAX_REPORTED_DELTA_COUNT = 50_000
 MAX_LISTED_TOWER_COUNT = 3
@@ -30,6 +32,7 @@ class DeltaReports:
         self._status = status
         self._entries: OrderedDict[DeltaId, _Offer | RefusalReason] = OrderedDict()
         """Overflow drops the oldest."""
+        self._moved_towers: tuple[Fleet | None, list[Tower]] = None, []
 
     def add_offer(self, delta_id: DeltaId, holder_ids: tuple[str, ...], head: int) -> None:
         """A delta becomes saved with two holders, and stays so while one of them remains."""
@@ -76,7 +79,10 @@ class DeltaReports:
             item = reports.get(tower_id)
             return not item or item.generation <= max_base or 0 < item.newest.oldest_retained_base <= max_base
 
-        tower_ids = (tower.id for tower in self._context.fleet.towers if tower.hub == hub_id or tower.rehome_count)
+        if (fleet := self._context.fleet) is not self._moved_towers[0]:
+            self._moved_towers = fleet, [tower for tower in fleet.towers if tower.rehome_count]
+        moved = (tower for tower in self._moved_towers[1] if tower.hub != hub_id)
+        tower_ids = (tower.id for tower in itertools.chain(fleet.towers_by_hub_id.get(hub_id, ()), moved))
         return list(itertools.islice(filter(may_retain_delta, tower_ids), MAX_LISTED_TOWER_COUNT))
 
     def _set_entry(self, delta_id: DeltaId, entry: _Offer | RefusalReason) -> None:

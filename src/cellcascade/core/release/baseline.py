@@ -3,11 +3,11 @@
 The generation that a tower ran last may be an import without a verdict, or a copy of the generation in trial.
 """
 
-from cellcascade.core.fleet_status import NodeReports
 from cellcascade.core.policy.state import Trial
 from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, TrialReports, sum_losses
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS
+from cellcascade.telemetry.node_reports import NodeReports
 
 
 class Baseline:

@@ -11,7 +11,6 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from cellcascade.core.fleet_status import NodeReports
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.model.serving.cost import HUB_CALL_S
 from cellcascade.model.spec import DecisionType
@@ -19,6 +18,7 @@ from cellcascade.model.training.action_costs import Comparisons, find_regression
 from cellcascade.model.training.scores import Scores
 from cellcascade.protocol.labelling import FALLBACK_AGE_NS
 from cellcascade.telemetry.messages import FALLBACK_REASONS, NodeReport
+from cellcascade.telemetry.node_reports import NodeReports
 
 MIN_SAMPLE_SIZE = 20
 MAX_REPLAY_WAIT_REPORT_COUNT = 15

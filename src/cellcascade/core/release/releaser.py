@@ -28,7 +28,6 @@ from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.generation.history import TrialProgress, Verdict
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.record_file import read_dispensable_record, write_record
-from cellcascade.telemetry.messages import REQUEST_COUNTERS
 
 TRIAL_FILE = "trial"
 REJECTION_CONDITION_S = 3600.0
@@ -68,6 +67,7 @@ class Releaser:
         self._has_seen_hub = False
         self._blind_until_s = -math.inf
         status.is_generation_healthy = lambda number: replica.snapshot.state.get_verdict(number) == "healthy"
+        status.list_served_generations = lambda: _list_served_generations(replica.snapshot.state)
         self._saved_history = read_dispensable_record(context.disk, TRIAL_FILE, TrialHistory)
 
     async def run(self) -> None:
@@ -116,10 +116,10 @@ class Releaser:
             state = self._record_verdict(base, state, evaluator)
         return base.replace_state(state)
 
-    def add_current_scores(self, state: CoreState, allow_cached: bool = False) -> CoreState:
+    def add_current_scores(self, state: CoreState) -> CoreState:
         """Return `state` with the towers' scores in the records of the generations that they serve."""
-        for generation in filter(None, (state.release.released, state.release.canary)):
-            if scores := self._status.sum_tower_scores(generation, allow_cached):
+        for generation in _list_served_generations(state):
+            if scores := self._status.sum_tower_scores(generation):
                 state = state.update_record(generation, tower_scores=scores)
         return state
 
@@ -174,6 +174,7 @@ class Releaser:
         if self._has_seen_hub and not has_connected_hub:
             self._blind_until_s = now_s + MIN_OBSERVED_INTERVAL_COUNT * fleet.telemetry.report_interval_s
         if trial is None:
+            self._status.watched_ids = ()
             return None
         if not self._evaluator or self._evaluator.trial != trial or self._evaluator.tower_count != len(fleet.towers):
             saved = self._saved_history
@@ -183,6 +184,7 @@ class Releaser:
             self._passed_since_s, self._clock = math.inf, _TrialClock(now_s)
         evaluator, clock = self._evaluator, self._clock
         evidence = self._evidence = evaluator.evaluate_reports(fleet, base.state.release, reports, now_s, clock.age_s)
+        self._status.watched_ids = evaluator.watched_ids
         # A pause does not stop the timeout of a generation that may have crashed its canaries.
         is_paused = trial.stage == "canary" and base.state.paused and not evidence.lost_count
         clock.advance_time(now_s, self._is_blind(), is_paused)
@@ -311,8 +313,8 @@ class Releaser:
 
     def _list_busy_towers(self) -> set[str]:
         """Return the busier half of the towers with traffic. The others may take minutes to supply enough evidence."""
-        nodes = {key: node for key, node in self._status.get_connected_nodes().items() if not is_unanswered_guest(node)}
-        rates = {key: reports.compute_rate(REQUEST_COUNTERS) for key, reports in nodes.items() if reports.is_serving()}
+        nodes = self._status.get_connected_nodes().items()
+        rates = {key: node.requests_per_s for key, node in nodes if node.is_serving and not is_unanswered_guest(node)}
         median_rate = statistics.median_low([rate for rate in rates.values() if rate] or [0])
         return {tower_id for tower_id, rate in rates.items() if rate >= median_rate}
 
@@ -329,6 +331,10 @@ class Releaser:
                 conditions["generation_rejected"] = f"generation {record.generation} was rejected: {record.reason}"
             if record.verdict == "rejected" or (record.verdict == "healthy" and record.kind != "rollback"):
                 break
+
+
+def _list_served_generations(state: CoreState) -> list[int]:
+    return [number for number in (state.release.released, state.release.canary) if number]
 
 
 def _has_open_import(base: Snapshot, lineage: int) -> bool:

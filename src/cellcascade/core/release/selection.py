@@ -1,7 +1,8 @@
 """Selects the hub machines and the towers that try a generation first. This module does no I/O."""
 
+import functools
 import itertools
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.core.policy.state import CoreState
@@ -66,5 +67,11 @@ def find_wider_rank_limit(
     return next((rank + 1 for rank, key in ranks if rank >= release.canary_rank_limit and key in serving_ids), None)
 
 
-def rank_towers(fleet: Fleet, seed: int) -> list[tuple[int, str]]:
-    return sorted((compute_canary_rank(tower_id, seed), tower_id) for tower_id in fleet.towers_by_id)
+def rank_towers(fleet: Fleet, seed: int) -> Sequence[tuple[int, str]]:
+    return _rank_tower_ids(tuple(fleet.towers_by_id), seed)
+
+
+@functools.lru_cache(2)
+def _rank_tower_ids(tower_ids: tuple[str, ...], seed: int) -> Sequence[tuple[int, str]]:
+    """The selection of the canaries and each stage of the trial share one ranking."""
+    return sorted((compute_canary_rank(tower_id, seed), tower_id) for tower_id in tower_ids)

@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from cellcascade.config.fleet import Fleet
-from cellcascade.core.fleet_status import NodeReports
+from cellcascade.core.fleet_status import DISCONNECT_INTERVAL_COUNT
 from cellcascade.core.policy.state import Trial
 from cellcascade.core.release import checks
 from cellcascade.core.release.baseline import Baseline
@@ -24,6 +24,7 @@ from cellcascade.generation.manifest import Release
 from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.action_costs import MAX_COST_INCREASE, find_confirmed_regression
 from cellcascade.telemetry.messages import ERROR_COUNTERS, REQUEST_COUNTERS
+from cellcascade.telemetry.node_reports import NodeReports
 
 MAX_GROUP_SIZE = 100
 """A larger group of trial or control towers is sampled, which bounds the time of one evaluation."""
@@ -123,6 +124,8 @@ class TrialEvaluator:
         self._tower_deviation = CANARY_COST_DEVIATION if trial.stage == "canary" else 0.0
         self._control_starts: dict[str, NodeReports] = {}
         """The control towers' reports from when most of the trial's towers activated the generation."""
+        self.watched_ids: set[str] = set()
+        """The towers whose reports decide the trial, and the first idle ones to which the generation is assigned."""
         self.traffic_start_s = math.inf
         """Since when a tower of the trial has had traffic."""
 
@@ -144,10 +147,12 @@ class TrialEvaluator:
             calibrated_share=fleet.learning.escalation_share,
             has_predecessor=self.baseline.manifest is not None,
         )
-        active = {key: tower for key, tower in towers.items() if tower.newest.generation == self.trial.generation}
+        active = {key: tower for key, tower in towers.items() if tower.generation == self.trial.generation}
         compared = {key: self.baseline.select_reports(tower) for key, tower in active.items()}
         if 2 * len(active) <= len(towers) or not self._control_starts:
-            self._control_starts = controls
+            oldest_s = now_s - DISCONNECT_INTERVAL_COUNT * fleet.telemetry.report_interval_s
+            # The report of a tower that was not watched may be much older than the activation.
+            self._control_starts = {key: tower for key, tower in controls.items() if tower.received_s > oldest_s}
         if self._has_new_hub_model:
             oldest_s = now_s - 2 * fleet.telemetry.report_interval_s
             live_ids = {machine_id for machine_id, machine in machines.items() if machine.received_s > oldest_s}
@@ -181,7 +186,7 @@ class TrialEvaluator:
             result="pending" if is_failure_open and not failure else evidence.result,
             lost_count=lost_count,
             unreachable_count=silent_count - lost_count,
-            has_traffic=any(tower.compute_rate(REQUEST_COUNTERS) for tower in towers.values()),
+            has_traffic=any(tower.requests_per_s for tower in towers.values()),
             is_transferring=hub_evidence.is_transferring or any(map(_is_transferring, towers.values())),
             is_rollout_stuck=bool(towers or lost_count) and not active,
             can_add_tower=self._can_add_tower(fleet, towers, failed_ids | passed.keys(), reports),
@@ -220,7 +225,7 @@ class TrialEvaluator:
         if self.trial.stage != "hubs":
             return checks.find_speed_problem(load, 0)
         connected = (reports.get(tower.id) for tower in fleet.towers_by_hub_id[fleet.get_hub(machine_id).id])
-        towers = [tower for tower in connected if tower and tower.is_serving()]
+        towers = [tower for tower in connected if tower and tower.is_serving]
         rates = sorted(tower.compute_rate(("decisions_total",)) for tower in towers)
         if len(rates) > 1:  # One tower's counter must not decide the stage.
             rates[-1] = rates[-2]
@@ -247,9 +252,14 @@ class TrialEvaluator:
             group = towers if release.canary is None or rank < release.canary_rank_limit else controls
             if len(group) < MAX_GROUP_SIZE and (tower := reports.get(tower_id)) and self._has_traffic(tower):
                 group[tower_id] = tower
+                if len(group) == MAX_GROUP_SIZE and (group is controls or release.canary is None):
+                    break
+        first_ranks = self._ranks[: 2 * MAX_GROUP_SIZE]
+        assigned_ids = (key for rank, key in first_ranks if release.canary is None or rank < release.canary_rank_limit)
+        self.watched_ids = {*towers, *controls, *assigned_ids}
         # A standby hub may be too distant or too busy for its guests. The other towers then judge the hub model.
         if self._has_new_hub_model and any(
-            (tower := reports.get(tower_id)) and not tower.newest.is_parent_standby and tower.is_serving()
+            (tower := reports.get(tower_id)) and not tower.is_parent_standby and tower.is_serving
             for _, tower_id in self._ranks
         ):
             towers = {key: tower for key, tower in towers.items() if not is_unanswered_guest(tower)}
@@ -267,12 +277,10 @@ class TrialEvaluator:
 
     def _has_traffic(self, tower: NodeReports) -> bool:
         """A tower whose requests stop before it has enough of them to vote has none."""
-        if tower.newest.generation != self.trial.generation or tower.report_count < 3:
-            return tower.is_serving()
+        if tower.generation != self.trial.generation or tower.report_count < 3:
+            return tower.is_serving
         error_count = tower.newest.sum_counters(ERROR_COUNTERS) - tower.first.sum_counters(ERROR_COUNTERS)
-        return tower.newest.generation_decisions + error_count >= self._min_decision_count or (
-            tower.compute_rate(REQUEST_COUNTERS) > 0
-        )
+        return tower.newest.generation_decisions + error_count >= self._min_decision_count or (tower.requests_per_s > 0)
 
     def _count_lost_members(self, fleet: Fleet, tower_ids: Iterable[str], reports: Reports) -> int:
         """Count the members that may have crashed: they do not report, although their hub does."""
@@ -383,7 +391,7 @@ class TrialEvaluator:
 
 def is_unanswered_guest(tower: NodeReports) -> bool:
     """Return whether the tower reports through a standby hub that answers few of its rows."""
-    return tower.newest.is_parent_standby and _UNANSWERED.measure_generation(tower).mean >= MAX_OUTAGE_INCREASE
+    return tower.is_parent_standby and _UNANSWERED.measure_generation(tower).mean >= MAX_OUTAGE_INCREASE
 
 
 def _count_stuck_towers(fleet: Fleet, inactive: Iterable[NodeReports], age_s: float) -> int:

@@ -8,7 +8,7 @@ below the horizon, so a forgotten ID is never folded twice.
 """
 
 from collections.abc import Collection, Iterable, Mapping
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Literal
 
 import msgspec
@@ -69,9 +69,13 @@ class Ledger(msgspec.Struct, frozen=True, dict=True):
         return Ledger(hubs)
 
 
+_decode_current_format = lru_cache(2)(msgspec.msgpack.Decoder(Ledger).decode)
+"""Most commits keep the ledger. Decoding it holds the interpreter lock, and its index would be built again."""
+
+
 def decode_ledger(data: bytes, generation: int) -> Ledger:
     """Decode the ledger of `generation`, in either format version."""
     try:
         return Ledger({UNKNOWN_HUB: msgspec.msgpack.decode(data, type=DeltaIdSetV1).migrate_ranges(generation)})
     except msgspec.ValidationError:
-        return msgspec.msgpack.decode(data, type=Ledger)
+        return _decode_current_format(data)

@@ -57,19 +57,17 @@ class HttpServer:
             finally:
                 await runner.cleanup()
 
-    async def wait_for_admission(self, peer: Peer) -> None:
+    async def wait_for_admission(self, peer: Peer, method_name: str) -> None:
         """A subclass can delay the calls of `peer`. A call whose caller disconnects meanwhile is skipped."""
 
     async def _handle_call(self, request: web.Request) -> web.Response:
         try:
             peer = self._authenticate_peer(request)
             limit_bytes, body = await self._read_request(request, peer)
-            await self.wait_for_admission(peer)
+            await self.wait_for_admission(peer, name := request.match_info["name"])
             if request.transport is None:
                 raise RetryLaterError("the connection is closed")
-            status, response = await run_handler(
-                self._router, self._context.log, peer, request.match_info["name"], body
-            )
+            status, response = await run_handler(self._router, self._context.log, peer, name, body)
         except CallError as error:
             status, response = encode_error(error)
         except AssertionError as error:

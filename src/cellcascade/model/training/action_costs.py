@@ -168,7 +168,8 @@ def merge_comparisons(parts: Iterable[Comparisons]) -> Comparisons:
     """Return the comparisons on all the rows of `parts`."""
     groups: dict[tuple[DecisionType, bool], list[tuple[float, ...]]] = {}
     for item in itertools.chain.from_iterable(parts):
-        groups.setdefault((item.decision_type, item.uses_reference_costs), []).append(msgspec.structs.astuple(item)[2:])
+        sums = item.row_count, item.cost_sum, item.reference_sum, item.variance
+        groups.setdefault((item.decision_type, item.uses_reference_costs), []).append(sums)
     return tuple(CostComparison(*key, *map(sum, zip(*group, strict=True))) for key, group in sorted(groups.items()))
 
 
@@ -193,7 +194,8 @@ def find_confirmed_regression(
     parts = sorted(filter(None, parts), key=lambda part: min(item.cost_sum - item.reference_sum for item in part))
 
     def pool_towers(towers: Sequence[Comparisons]) -> CostComparison | None:
-        regression = find_regression(merge_comparisons(towers))
+        if (regression := find_regression(merge_comparisons(towers))) is None:
+            return None
         has_others = sum(part[0].row_count for part in towers[:-1]) >= min_other_row_count
         return None if has_others and not find_regression(merge_comparisons(towers[:-1])) else regression
 

@@ -1,0 +1,41 @@
+"""Selects the tower reports that a hub machine sends to one site in full (journal/core-scale.md). No I/O."""
+
+from collections.abc import Mapping
+
+from cellcascade.telemetry.messages import HubReport, NodeReport, ReportResponse
+
+
+class ReportFilter:
+    """A report is sent if the site has requested it, if the tower's state has changed, or once per refresh interval."""
+
+    def __init__(self) -> None:
+        self._response = ReportResponse()
+        self._acknowledged_keys: dict[str, object] = {}
+        """Only of the towers in the last acknowledged report. Any other may have reported through another machine."""
+        self._sent_keys: dict[str, object] = {}
+
+    def build_report(self, machine: NodeReport, towers: Mapping[str, NodeReport]) -> HubReport:
+        interval_ms, requested_ids = self._response.refresh_interval_ms, self._response.requested_ids
+        keys = self._sent_keys = {key: _compute_key(item, interval_ms) for key, item in towers.items() if interval_ms}
+        unchanged_ids = {key for key in keys if keys[key] == self._acknowledged_keys.get(key)} - requested_ids
+        changed = {key: item for key, item in towers.items() if key not in unchanged_ids}
+        return HubReport(machine, changed, sorted(unchanged_ids))
+
+    def handle_response(self, response: ReportResponse) -> None:
+        """`response` acknowledges the last result of `build_report`."""
+        self._response, self._acknowledged_keys = response, self._sent_keys
+
+
+def _compute_key(report: NodeReport, interval_ms: int) -> object:
+    """Return the values that the core must learn without delay. The random `boot_id` spreads the refreshes."""
+    return (
+        (report.boot_id + report.uptime_ms) // interval_ms,
+        report.boot_id,
+        report.generation,
+        report.generation_decisions > 0,
+        report.oldest_retained_base > 0,
+        report.settings_version,
+        report.is_parent_standby,
+        report.is_escalating_to_standby,
+        tuple(report.conditions),
+    )

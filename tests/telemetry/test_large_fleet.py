@@ -1,0 +1,145 @@
+"""A site receives and summarizes a bounded number of towers per second, however many the fleet has."""
+
+import asyncio
+from collections import Counter
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from cellcascade.config.fleet import Role
+from cellcascade.core import fleet_status
+from cellcascade.core.fleet_status import FleetStatus
+from cellcascade.lab.simulation.loop import VirtualLoop
+from cellcascade.link.rpc import Peer, Router
+from cellcascade.model.spec import DecisionType
+from cellcascade.model.training.scores import HeadScore
+from cellcascade.telemetry.messages import REPORT_HUB, ReportResponse
+from cellcascade.telemetry.report_filter import ReportFilter
+from cellcascade.telemetry.summarizer import FleetSummarizer
+from tests.telemetry.support import DirectTransport, build_fleet, build_report, create_context, run_components
+
+TOWER_COUNT = 100
+REFRESH_INTERVAL_S = 20
+SCORES = (HeadScore(DecisionType.HANDOFF, 1.0, (3, 0), (3, 0)),)
+
+
+@pytest.fixture(autouse=True)
+def small_limits(monkeypatch):
+    monkeypatch.setattr(fleet_status, "MAX_ON_DEMAND_TOWER_COUNT", 0)
+    monkeypatch.setattr(fleet_status, "REFRESHED_TOWERS_PER_S", TOWER_COUNT / REFRESH_INTERVAL_S)
+
+
+class ReportingHub:
+    def __init__(self):
+        self.fleet = build_fleet((TOWER_COUNT,))
+        self.changes = {tower_id: {} for tower_id in self.fleet.towers_by_id}
+        """The fields in which each reporting tower differs from the default."""
+        self._filter, self._uptime_s = ReportFilter(), 0
+        self.restart_site()
+
+    def restart_site(self):
+        self._router = Router()
+        self.status = FleetStatus(create_context(self.fleet, "core-a"), self._router)
+        self.status.list_served_generations = lambda: [1]
+
+    async def send_reports(self, round_count, is_delivered=True):
+        """Return how many reports of each tower were sent in full."""
+        counts = Counter()
+        for _ in range(round_count):
+            await asyncio.sleep(2)
+            self._uptime_s += 2
+            report = build_report(self._uptime_s, {"decisions_total": 10 * self._uptime_s}, generation=1, scores=SCORES)
+            towers = {
+                key: replace(report, **{"boot_id": 200 * int(key.rpartition("-")[2]), **changes})
+                for key, changes in self.changes.items()
+            }
+            request = self._filter.build_report(build_report(self._uptime_s, {}), towers)
+            counts.update(request.towers.keys())
+            if is_delivered:
+                transport = DirectTransport(Peer("hub-0-a", Role.HUB), {"core-a": self._router})
+                self._filter.handle_response(await transport.call_method("core-a", REPORT_HUB, request))
+        return counts
+
+
+def run_with_hub(scenario):
+    async def run_scenario():
+        await (hub := ReportingHub()).send_reports(2)
+        await scenario(hub)
+
+    VirtualLoop(0).run_coroutine(run_scenario())
+
+
+def test_unchanged_towers_stay_connected_with_one_report_per_interval_and_watched_ones_send_all():
+    async def scenario(hub):
+        hub.status.watched_ids = {"tower-0-7"}
+        await hub.send_reports(1)
+        counts = Counter()
+        for _ in range(REFRESH_INTERVAL_S // 2):
+            counts += (sent := await hub.send_reports(1))
+            assert len(sent) <= 11 and hub.status.count_connected_towers() == TOWER_COUNT
+        assert counts == dict.fromkeys(hub.changes, 1) | {"tower-0-7": REFRESH_INTERVAL_S // 2}
+        del hub.changes["tower-0-3"]
+        await hub.send_reports(6)
+        assert hub.changes.keys() | {"hub-0-a"} == hub.status.get_connected_nodes().keys()
+
+    run_with_hub(scenario)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"boot_id": 1},
+        {"generation": 2},
+        {"generation_decisions": 1},
+        {"oldest_retained_base": 1},
+        {"settings_version": 2},
+        {"is_parent_standby": True},
+        {"is_escalating_to_standby": True},
+        {"conditions": {"disk_full": "no space"}},
+    ],
+    ids=str,
+)
+def test_change_of_state_arrives_with_the_first_report_that_is_delivered(change):
+    async def scenario(hub):
+        hub.changes["tower-0-1"] = change
+        await hub.send_reports(1, is_delivered=False)
+        await hub.send_reports(1)
+        newest = hub.status.get_connected_nodes()["tower-0-1"].newest
+        assert {name: getattr(newest, name) for name in change} == change
+
+    run_with_hub(scenario)
+
+
+def test_restarted_site_requests_the_towers_that_it_does_not_know():
+    async def scenario(hub):
+        hub.restart_site()
+        await hub.send_reports(2)
+        assert hub.status.count_connected_towers() == TOWER_COUNT
+
+    run_with_hub(scenario)
+
+
+def test_site_of_release_0_4_3_gets_every_report():
+    report_filter, towers = ReportFilter(), {"tower": build_report(1, {})}
+    for _ in range(3):
+        assert report_filter.build_report(build_report(1, {}), towers).towers == towers
+        report_filter.handle_response(ReportResponse())
+
+
+def test_requests_read_the_background_pass_until_towers_disconnect():
+    async def scenario(hub):
+        async with run_components(hub.status):
+            await hub.send_reports(REFRESH_INTERVAL_S + 1)
+            with mock.patch.object(FleetSummarizer, "summarize_hub", side_effect=AssertionError):
+                assert (await hub.status.get_summary()).towers.traffic.decisions_per_s == 10 * TOWER_COUNT
+                assert hub.status.sum_tower_scores(1)[0].label_counts == (3 * TOWER_COUNT, 0)
+            hub.changes = {"tower-0-0": {}}
+            await hub.send_reports(6)
+            first, second = await asyncio.gather(hub.status.get_summary(), hub.status.get_summary())
+            assert first is second and first.towers.connected_count == 1
+            reports = [hub.status.get_known_nodes()[key].newest for key in hub.fleet.towers_by_id]
+            growth = sum(report.sum_counters(["decisions_total"]) - 20 for report in reports)
+            assert hub.status.compute_hub_totals("hub-0").counters["decisions_total"] == growth
+
+    run_with_hub(scenario)

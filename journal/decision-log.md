@@ -56,10 +56,15 @@ Timers around the log's functions, in the small run of `bench tower` (30 s, 0.13
 | --- | --- | --- | --- |
 | Copy into columns after each model call | 148 ms | 49 ms | 5.0% |
 | Queue references, and copy once a second | 98 ms, with a stall of 2 ms each second | 61 ms | 4.1% |
-| Queue references, and copy after 16 calls (chosen) | 116 to 134 ms, in passes of 0.3 ms | 39 to 45 ms | 3.9 to 4.1% |
+| Queue references, and copy after 16 calls | 116 to 134 ms, in passes of 0.3 ms | 39 to 45 ms | 3.9 to 4.1% |
+| Queue the bytes that the model call has joined, and copy every 256 kB (chosen; scaled from 40 s) | 76 ms | 42 ms | 3.0% |
 
 The first design was expected to cost 2 µs a call. With cold caches it took 20. In the second, `np.unique` imported a module at its first call, which is the rise in the
 background process. Building rows from bytes instead of structured fields took a batch from 6.9 to 4.8 ms in a loop.
+
+The timers understate the cost. Alternating runs of the third design with and without the log differed by 7.8, -0.7 and 7.7%, which is too noisy to judge. Two towers in one run,
+of which one logs, gave 3.9% for the last design. With inputs they gave 6.1%, which misses the target. Compressing the inputs of ordinary decisions is most of the difference, and
+no variant in the table above is faster on both kinds of data.
 
 Compression runs in the background process, but writes have their own thread. That process has one thread, and a stalled append would block the jobs of a rollback.
 

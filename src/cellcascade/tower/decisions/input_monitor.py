@@ -105,7 +105,7 @@ class InputMonitor:
         self._context.set_condition(DRIFT_CONDITION, explanation or None)
 
     async def _exchange_periodically(self) -> None:
-        """The interval starts short and doubles, because towers that start together have no peers at first."""
+        """The interval starts short and grows, because towers that start together have no peers at first."""
         context, size_bytes = self._context, 0
         while True:
             interval_s = context.fleet.telemetry.report_interval_s * 2 ** min(self._exchange_count / 2, 16)

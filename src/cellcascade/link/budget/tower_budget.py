@@ -1,5 +1,6 @@
 """How the budgets of a tower's link and of its hub's access link are divided."""
 
+import functools
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import NamedTuple
@@ -25,6 +26,8 @@ LENDING_BURST_S = 1.4
 """A home tower's further burst, as time at the rate that it lends. It lasts until the guests' leases have ended."""
 GUEST_RATE_BYTES_PER_S = 3000
 """What a tower may exchange with its standby hub without credit: heartbeats, probes, polls and reports."""
+GUEST_CONTROL_BYTES_PER_S = 6000
+"""What an active guest gets besides the credit for its rows. Its standby then carries all of its control traffic."""
 MIN_TOWER_RATE_BYTES_PER_S = 5000
 CREDIT_LEASE_S, GUEST_LEASE_S = 3.5, 1.1
 IPV6_TCP_HEADER_BYTES = 72
@@ -89,8 +92,13 @@ class Entitlement(NamedTuple):
 
     rate: float = 0.0
     burst_bytes: int = 0
+    is_guaranteed: bool = False
+    """Whether the tower has all but the lent part without credit. It then needs none while it is quiet."""
+    control_rate: float = 0.0
+    """Control traffic takes this much from escalations, if its share is less."""
 
 
+@functools.lru_cache(maxsize=64)
 def compute_class_limits(settings: LinkSettings, rate: float, entitlement: Entitlement) -> tuple[ClassLimits, float]:
     """Return the limits and the nominal rate of a LinkBudget that carries `rate` in total.
 
@@ -102,13 +110,10 @@ def compute_class_limits(settings: LinkSettings, rate: float, entitlement: Entit
     escalation, control, handshake, sync = [limit.rate_share * rate for limit in limits.values()]
     spare_rate = sync + max(control + handshake - MIN_TOWER_RATE_BYTES_PER_S, 0.0)
     shifted_rate = min(max(ESCALATION_SHARE * entitlement.rate - escalation, 0.0), spare_rate)
-    rates = [
-        escalation + shifted_rate,
-        control - max(shifted_rate - sync, 0.0),
-        handshake,
-        max(sync - shifted_rate, 0.0),
-    ]
-    nominal_rate = rate + shifted_rate / ESCALATION_SHARE
+    control -= max(shifted_rate - sync, 0.0)
+    escalation += shifted_rate - max(entitlement.control_rate - control, 0.0)
+    rates = escalation, max(control, entitlement.control_rate), handshake, max(sync - shifted_rate, 0.0)
+    nominal_rate = escalation / ESCALATION_SHARE
     for (traffic_class, limit), class_rate in zip(limits.items(), rates, strict=True):
         burst_bytes = entitlement.burst_bytes if traffic_class is TrafficClass.ESCALATION else 0
         limits[traffic_class] = ClassLimit(
@@ -164,7 +169,11 @@ def plan_access_link(fleet: Fleet, hub: Hub) -> AccessPlan:
     kept_share = min((1 - GUEST_ACCESS_SHARE) * access_rate / max(sum(entitled_rates.values()), 1), 1)
     guaranteed = {tower_id: kept_share * rate for tower_id, rate in entitled_rates.items()}
     burst_s = LENDING_BURST_S * (1 - kept_share)
-    entitlements = {key: Entitlement(rate, int(burst_s * rate)) for key, rate in entitled_rates.items() if guest_rates}
+    entitlements = {
+        key: Entitlement(rate, int(burst_s * rate), not is_oversubscribed)
+        for key, rate in entitled_rates.items()
+        if guest_rates
+    }
     guest_pool_rate = min(access_rate - sum(guaranteed.values()), sum(guest_rates.values()))
     if is_oversubscribed:
         guaranteed = {key: min(rate, GUARANTEED_ACCESS_SHARE * equal_rate) for key, rate in home_rates.items()}

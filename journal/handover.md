@@ -33,7 +33,7 @@ aiohttp's parser state cannot be exported, so an HTTP connection moves between t
 Three handovers with 1,800 idle connections took 0.4 to 0.6 s from the commit to the exit. Clients of 0.4.3, both C clients and 12,500 new connections saw no error.
 
 At first the successor adopted one connection in about five iterations of its event loop. Under a saturating HTTP load on 32 connections, 7 to 9 answers then took over 60 ms.
-It now reads 16 connections in each iteration.
+It now reads 16 connections in each iteration, and 0 or 1 do.
 
 There is always a last message. A successor that hangs between its last status and the commit is treated like one that hangs just after it. An acknowledgement would
 only move that window, so everything that can fail, including aiohttp's routes, is done before the last status.

@@ -126,7 +126,8 @@ def query_full_log(directory: Path) -> None:
     with LocalFleet(directory) as fleet:
         fleet.start_nodes("core", "hub", "tower")
         output = block_until(lambda: time_command(directory, "decisions", "tower", since, "--json").output)
-        commands = [(since, until, *options) for options in ((), ("--csv",), ("--json",), ("--replay",))]
+        commands = [(since, until, *options) for options in ((), ("--csv",), ("--json",))]
+        commands += [(since, "--limit=20000", "--replay")]
         commands += [(since, "--limit=20000", "--json"), (f"--id={json.loads(output)[0]['request_id']}",), ("--id=5",)]
         for arguments in [*commands, (since, "--action=absent")]:
             timings = [time_command(directory, "decisions", "tower", *arguments) for _ in range(3)]

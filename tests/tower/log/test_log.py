@@ -213,6 +213,9 @@ async def test_crash_is_noted_where_decisions_may_be_missing_and_a_stop_is_not(t
     await tower.start_process()
     await tower.write_batches(1)
     assert (await tower.query_log())[0].dropped is None
+    tower.log.unsaved_counts[0] = DecisionCounts(START_MS - 90_000, START_MS - 80_000, {"ordinary": 1})
+    tower.time_s -= 1
+    await tower.write_batches(1)
     tower.add_decisions()
     with monkeypatch.context() as patch:
         patch.setattr(writer, "_STOP_TIMEOUT_S", 0)

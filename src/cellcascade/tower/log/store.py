@@ -105,7 +105,7 @@ class LogStore:
                 if entries := list(read_index(disk, segment)):
                     self.debt_bytes = entries[-1].debt_bytes + len(msgspec.json.encode(entries[-1])) + 1
                     if disk.get_size(_OPEN_MARKER) is not None:
-                        last_ms = entries[-1].decisions.last_ms
+                        last_ms = max(entry.decisions.last_ms for entry in entries)  # Counts of drops come late.
                         self._crash = DecisionCounts(last_ms, last_ms + CRASH_LOSS_MS, {CRASH: 0})
                     break
 

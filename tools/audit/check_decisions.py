@@ -57,7 +57,7 @@ def check_responses(history: History) -> Iterator[str]:
         rows = tower.received[is_requested]
         indices = np.searchsorted(tower.sent["id"], rows["id"])
         response_counts = np.bincount(indices, minlength=len(tower.sent))
-        sent_s = history.convert_time(tower.host, tower.sent["issued_ns"])
+        sent_s = history.convert_time(tower.host, tower.sent["issued_ns"]) + tower.sent["send_lag_us"] / 1e6
         received_s = history.convert_time(tower.host, rows["received_ns"])
         client_times_s = [received_s[mask] for client in CLIENTS if (mask := mask_client(rows, client)).any()]
         stops, recoveries = [], []

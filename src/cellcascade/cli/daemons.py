@@ -76,15 +76,16 @@ def _create_node(
     credentials.check_holder(node_id)
     context = NodeContext(node_id, fleet_file.fleet, directories.disk, EventLog(node_id))
     context.has_persistent_watermark = options.watermark_directory is not None
+    deployment_id = get_deployment_id(credentials.keyring.verify_keys)
     if is_successor:
-        directories.open_for_reading(context)
+        directories.open_for_reading(context, deployment_id)
     elif role is Role.TOWER and not directories.try_lock():
         raise InputError(
             f"another process is already running with the data directory {directories.disk.root}; "
-            "to replace it, add --take-over"
+            "to replace it, add --take-over, and repeat its --id and --run-directory options"
         )
     else:
-        directories.open_for_writing(context, get_deployment_id(credentials.keyring.verify_keys))
+        directories.open_for_writing(context, deployment_id)
     if options.archive:
         context.archive = open_archive(options.archive)
     settings = SettingsStore(context, credentials, lambda fleet: check_fleet(fleet, [node_id]))

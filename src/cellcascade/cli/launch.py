@@ -29,7 +29,7 @@ def prepare_daemon(role_name: str, description: str, arguments: list[str]) -> tu
         options = parser.parse_args(arguments)
         options.core_count = min(count_cores(), len(options.id))
     finally:
-        if signal.getsignal(signal.SIGALRM):  # Ends the pauses of `main`.
+        if signal.getsignal(signal.SIGALRM):  # Ends the pauses of `cli.main`.
             signal.signal(signal.SIGALRM, signal.SIG_IGN)
     if len(options.id) > (len(set(options.id)) if role_name == "tower" else 1):
         parser.error("--id may be repeated only for different towers")

@@ -13,7 +13,7 @@ DAEMON_HELP = {
     "hub": "Run a hub machine: answer escalations, save and merge deltas, and relay generations.",
     "core": "Run a core site or the witness: fold deltas, and sign and release generations.",
 }
-_INVALID_START_DELAY_S = 1.0
+_FAILED_START_DELAY_S, _START_DURATION_S = 1.0, 10.0
 
 
 def _pause_periodically(*_: object) -> None:
@@ -24,6 +24,18 @@ def _pause_periodically(*_: object) -> None:
 
 
 def main() -> None:
+    start_s = time.monotonic()
+    try:
+        _run_command()
+    except (Exception, SystemExit):
+        # The unit restarts a tower without a delay, so one that fails at each start would occupy a core.
+        is_restarted = sys.argv[1:2] == ["tower"] and "NOTIFY_SOCKET" in os.environ and "--detach" not in sys.argv
+        if is_restarted and time.monotonic() < start_s + _START_DURATION_S:
+            time.sleep(_FAILED_START_DELAY_S)
+        raise
+
+
+def _run_command() -> None:
     # NumPy, PyTorch and ONNX Runtime read these at import. Thread pools would exhaust a CPU quota in bursts.
     os.environ.setdefault("OMP_NUM_THREADS", "1")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -55,6 +67,4 @@ def main() -> None:
             app(prog_name="cellcascade")
     except (InputError, CallError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
-        if sys.argv[1:2] == ["tower"] and "NOTIFY_SOCKET" in os.environ:  # Its unit restarts it without a delay.
-            time.sleep(_INVALID_START_DELAY_S)
         sys.exit(2)

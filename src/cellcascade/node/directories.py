@@ -32,26 +32,35 @@ class NodeDirectories:
             self.lock_descriptor = descriptor
         return True
 
-    def open_for_reading(self, context: NodeContext) -> None:
-        """For a successor, which must fail before its takeover if it cannot use the watermark directory."""
-        context.watermark = open_watermark_directory(self._watermark, FileDisk)
+    def get_data_inode(self) -> tuple[int, int]:
+        """Return the device and inode numbers of the data directory. Once it is locked, they are those of the lock."""
+        status = os.stat(self.disk.root if self.lock_descriptor is None else self.lock_descriptor)
+        return status.st_dev, status.st_ino
+
+    def open_for_reading(self, context: NodeContext, deployment_id: str) -> None:
+        """For a successor, which must fail before its takeover if `open_for_writing` would fail after it."""
+        self._claim_directories(context, deployment_id, FileDisk)
 
     def open_for_writing(self, context: NodeContext, deployment_id: str) -> None:
-        """Also exclude other users, because deltas hold clients' rows. This blocks."""
+        """This blocks."""
         if not self.try_lock():
             raise InputError(f"another process is already running with the data directory {self.disk.root}")
-        self.disk.root.chmod(0o700)
         self.disk.delete_temporary_files()
-        context.watermark = watermark = open_watermark_directory(self._watermark)
+        self._claim_directories(context, deployment_id, SpareFileDisk)
         if self._volatile:
             context.volatile = open_watermark_directory(self._volatile)
-        for directory in (self.disk, watermark):
-            claim_directory(directory, deployment_id)
 
     def check_credentials(self) -> None:
         """A successor that missed a change of the stored settings would overwrite it, and so undo a revocation."""
         if self._list_credential_versions() != self._credential_versions:
             raise InputError(f"the files in {self._credentials} have changed during the handover; repeat it")
+
+    def _claim_directories(self, context: NodeContext, deployment_id: str, watermark_type: type[FileDisk]) -> None:
+        """Also exclude other users, because deltas hold clients' rows."""
+        self.disk.root.chmod(0o700)
+        context.watermark = watermark = open_watermark_directory(self._watermark, watermark_type)
+        for directory in (self.disk, watermark):
+            claim_directory(directory, deployment_id)
 
     def _list_credential_versions(self) -> dict[str, tuple[int, int]]:
         with contextlib.suppress(OSError), os.scandir(self._credentials) as entries:

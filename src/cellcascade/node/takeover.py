@@ -59,6 +59,7 @@ def detach_process() -> Callable[[], None]:
         os._exit(0 if reader.recv(1) else 1)
     if os.fork():
         os._exit(0)
+    os.setpgid(0, 0)  # A terminal sends SIGHUP to the command's process group when the session ends.
     reader.close()
     os.register_at_fork(after_in_child=writer.close)
 

@@ -10,6 +10,7 @@ import tempfile
 from pathlib import Path
 
 import msgspec
+import psutil
 import pytest
 
 from cellcascade.admin.deployment import create_deployment
@@ -35,6 +36,7 @@ class TowerProcesses(contextlib.ExitStack):
         towers = (Tower(id="tower", hub="hub", http_host=host, http_port=port),)
         cores, hubs = (CoreNode(id="core", host=host),), (Hub("hub", machines),)
         create_deployment(directory / "etc", Fleet(format_version=1, cores=cores, hubs=hubs, towers=towers))
+        self.callback(self._kill_detached_processes)
         self._parent_hash = None
         self.store_generation(1)
 
@@ -86,6 +88,12 @@ class TowerProcesses(contextlib.ExitStack):
 
     def wait_until_stopped(self, process):
         assert os.WIFSTOPPED(os.waitpid(process.pid, os.WUNTRACED)[1])
+
+    def _kill_detached_processes(self):
+        for event in self.read_events("handover_started"):
+            with contextlib.suppress(psutil.Error):  # The ID of a process that has ended may have been reused.
+                if psutil.Process(event["successor_pid"]).cwd() == str(self.directory.resolve()):
+                    self._kill_group(event["successor_pid"])
 
     def _kill_group(self, group_id):
         with contextlib.suppress(ProcessLookupError):

@@ -1,11 +1,15 @@
 """Either process fails at each step of a handover."""
 
+import contextlib
 import os
+import shutil
 import signal
 
 import psutil
 import pytest
 
+from cellcascade.node.deployment_marker import claim_directory
+from cellcascade.storage.file_disk import FileDisk
 from tests.cascade import create_pair, draw_features
 from tests.waiting import block_until
 
@@ -67,6 +71,45 @@ def test_successor_that_cannot_load_the_model_changes_no_file(tower):
     path.write_bytes(damaged := b"x" * path.stat().st_size)
     assert tower.start_process("--detach").wait(60) == 1 and "cannot load the active generation" in tower.read_log()
     assert tower.request_generation() == 1 and path.read_bytes() == damaged
+
+
+def test_successor_with_unusable_directories_fails_before_the_commit(tower):
+    predecessor = tower.start_serving()
+    claim_directory(FileDisk(tower.directory / "foreign/tower"), "other")
+    shutil.copytree(tower.directory / "data/tower/blobs", tower.directory / "copy/tower/blobs")
+    read_only_patch = """
+def change_mode(path, *arguments, chmod=os.chmod, **options):
+    if str(path).endswith("data/tower"):
+        raise OSError(30, os.strerror(30))
+    chmod(path, *arguments, **options)
+os.chmod = change_mode
+"""
+    cases = [
+        ([], read_only_patch, "Read-only file system"),
+        (["--watermark-directory=foreign"], "", "holds files of another deployment"),
+        (["--data=copy"], "", "the successor must use the data directory"),
+    ]
+    for options, patch, message in cases:
+        assert tower.start_process("--detach", *options, patch=patch).wait(60) == 1 and message in tower.read_log()
+        assert predecessor.poll() is None and tower.request_generation() == 1
+
+
+def test_detached_successor_outlives_the_terminal_of_its_command(tower):
+    tower.start_serving()
+    assert (command := tower.start_process("--detach")).wait(60) == 0
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(command.pid, signal.SIGHUP)
+    assert tower.request_generation() == 1
+
+
+@pytest.mark.parametrize(
+    "option", ["--unknown", "--fleet=missing", "--run-directory=" + 110 * "r"], ids=lambda text: text[:9]
+)
+def test_failed_start_under_systemd_delays_the_restart(tower, option):
+    patch = 'import time; time.sleep = lambda delay_s: os.write(2, b"delay: %g s" % delay_s)'
+    patch += '; resolve_name("cellcascade.cli.main")._START_DURATION_S = 60'
+    process = tower.start_process(option, patch=patch, env=os.environ | {"NOTIFY_SOCKET": "notify"})
+    assert process.wait(60) and "delay: 1 s" in tower.read_log()
 
 
 def test_handover_is_refused_without_memory_for_a_second_model(tower):

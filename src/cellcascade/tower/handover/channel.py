@@ -34,6 +34,7 @@ class Status(msgspec.Struct, tag=True):
 
     generations: dict[str, int]
     ready_workers: dict[str, list[tuple[str, int]]]
+    data_inodes: dict[str, tuple[int, int]]
 
 
 class Offer(msgspec.Struct, tag=True):

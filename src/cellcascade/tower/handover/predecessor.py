@@ -110,6 +110,9 @@ class Predecessor:
         towers, now_s = self._towers, asyncio.get_running_loop().time()
         if not self._is_serving:
             raise InputError("the running process is stopping")
+        for key, tower in towers.items():  # A copy would lack the latest deltas, and the lock would not cover it.
+            if status.data_inodes.get(key) != tower.directories.get_data_inode():
+                raise InputError(f"the successor must use the data directory {tower.directories.disk.root}")
         generations = {
             key: item.service.active.generation if item.service.active else 0 for key, item in towers.items()
         }

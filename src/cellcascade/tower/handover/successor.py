@@ -72,11 +72,13 @@ class Successor:
 
     async def _prepare_takeover(self, channel: Channel) -> Commit:
         towers = self._towers
+        data_inodes = {key: tower.directories.get_data_inode() for key, tower in towers.items()}
         while True:
             for tower in towers.values():
                 tower.directories.check_credentials()
             generations = {key: tower.get_preloaded_generation() for key, tower in towers.items()}
-            channel.send_message(Status(generations, {key: tower.probe_workers() for key, tower in towers.items()}))
+            ready_workers = {key: tower.probe_workers() for key, tower in towers.items()}
+            channel.send_message(Status(generations, ready_workers, data_inodes))
             while isinstance((received := await channel.receive_message())[0], Transfer):
                 await self._handle_transfer(received[0], received[1])
             match received[0]:

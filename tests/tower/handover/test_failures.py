@@ -96,7 +96,8 @@ os.chmod = change_mode
 
 def test_detached_successor_outlives_the_terminal_of_its_command(tower):
     tower.start_serving()
-    assert (command := tower.start_process("--detach")).wait(60) == 0
+    command = tower.start_process("--detach")
+    assert command.wait(60) == 0
     with contextlib.suppress(ProcessLookupError):
         os.killpg(command.pid, signal.SIGHUP)
     assert tower.request_generation() == 1

@@ -54,6 +54,7 @@ async def test_query_selects_by_time_id_source_type_and_action(tower):
         answer, records = await tower.query_log(**fields)
         assert [record.request_id for record in records] == list(expected)
         assert (answer.dropped, answer.next_ms, answer.oldest_ms) == (None, None, START_MS)
+        assert ("no class is named 'absent'" in (answer.error or "")) == (fields == {"action_name": "absent"})
 
 
 async def test_every_decision_with_a_repeated_id_is_found_among_many_clients(tower):

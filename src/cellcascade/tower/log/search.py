@@ -45,6 +45,7 @@ def search_log(
     first_entries = (entry for segment in segments for entry in read_index(disk, segment))
     answer = DecisionAnswer(oldest_ms=next((entry.decisions.first_ms for entry in first_entries), None))
     found: list[_Matches] = []
+    class_names: set[str] = set()
     end_s, limit, match_count = time.monotonic() + MAX_SEARCH_S, query.limit, 0
     for schema, segment, entry in _iterate_entries(disk, segments, query):
         yield
@@ -53,6 +54,8 @@ def search_log(
         if time.monotonic() > end_s:
             answer.next_ms = max(entry.decisions.first_ms, query.since_ms)
             break
+        if schema and query.action_name is not None:
+            class_names.update(*map_class_names(schema).values())
         for name, count in entry.decisions.counts.items():
             if name == ORDINARY and query.source not in (None, Source.LOCAL):
                 continue
@@ -70,6 +73,8 @@ def search_log(
         if match_count > limit:
             found, next_ms = _keep_earliest(found, limit)
             answer.next_ms, match_count = min(next_ms, answer.next_ms or next_ms), limit
+    if class_names and query.action_name not in class_names and answer.next_ms is None:
+        answer.error = f"no class is named {query.action_name!r} in that range; expected one of {sorted(class_names)}"
     for counts in unsaved_counts:
         if _can_match(IndexEntry(counts), query):
             answer.dropped = counts.merge(answer.dropped)

@@ -50,9 +50,12 @@ class NodeDirectories:
         if self._volatile:
             context.volatile = open_watermark_directory(self._volatile)
 
+    def have_credentials_changed(self) -> bool:
+        return self._list_credential_versions() != self._credential_versions
+
     def check_credentials(self) -> None:
-        """A successor that missed a change of the stored settings would overwrite it, and so undo a revocation."""
-        if self._list_credential_versions() != self._credential_versions:
+        """A successor binds its listeners with the stored settings that it read at its start."""
+        if self.have_credentials_changed():
             raise InputError(f"the files in {self._credentials} have changed during the handover; repeat it")
 
     def _claim_directories(self, context: NodeContext, deployment_id: str, watermark_type: type[FileDisk]) -> None:

@@ -56,6 +56,13 @@ class SettingsStore:
         self._check_fleet = check_fleet
         self._file_fleet = context.fleet
         self._listener = _describe_listener(context)
+        self.load_stored_state()
+        self._listener = _describe_listener(context)  # The daemon binds its sockets with the stored settings.
+        self.update_conditions()
+
+    def load_stored_state(self) -> None:
+        """A tower's successor repeats this if the files have changed before it may write them."""
+        credentials = self.credentials
         deployment_id = get_deployment_id(credentials.keyring.verify_keys)
         self._stored_state = state = self._read_record(STATE_FILE, _StoredState)
         self._stored_revocations = self._read_record(REVOCATIONS_FILE, Revocations) or Revocations(deployment_id)
@@ -78,8 +85,6 @@ class SettingsStore:
             self._revert_reason = state.revert_reason
             self._apply_revert(state.revert_reason)
         self._update_context()
-        self._listener = _describe_listener(context)  # The daemon binds its sockets with the stored settings.
-        self.update_conditions()
 
     def _read_record(self, name: str, record_type: type[RecordT]) -> RecordT | None:
         """A node that ran without a file that it failed to read would accept revoked certificates."""

@@ -67,7 +67,7 @@ class Tower:
         directories: NodeDirectories,
         run_directory: Path,
     ) -> None:
-        self.context, self.directories, self._credentials = context, directories, credentials
+        self.context, self.directories, self._settings = context, directories, settings
         self.may_use_link, self.may_use_sockets, self.may_use_disk = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self.has_generation = asyncio.Event()
         self.model_bytes = 0
@@ -123,10 +123,13 @@ class Tower:
             for component in self._disk_components:
                 tasks.create_task(run_component(component, self.may_use_disk))
 
-    def open_directories(self) -> None:
-        """For a successor whose predecessor has exited. This blocks."""
-        self.directories.check_credentials()
-        self.directories.open_for_writing(self.context, get_deployment_id(self._credentials.keyring.verify_keys))
+    async def open_directories(self) -> None:
+        """For a successor whose predecessor has exited."""
+        deployment_id = get_deployment_id(self._settings.credentials.keyring.verify_keys)
+        await asyncio.to_thread(self.directories.open_for_writing, self.context, deployment_id)
+        if self.directories.have_credentials_changed():  # Otherwise the next write would undo a revocation.
+            self._settings.credentials.merge_stored_keys()
+            self._settings.load_stored_state()
 
     async def preload_stored_generation(self) -> None:
         """Load at full speed what the tower is about to resume. The generation sync deals with any failure."""

@@ -8,8 +8,12 @@ import signal
 import psutil
 import pytest
 
+from cellcascade.link.identity.credentials import load_credentials
+from cellcascade.link.identity.keyring import get_deployment_id
 from cellcascade.node.deployment_marker import claim_directory
+from cellcascade.settings.revocations import REVOCATIONS_FILE, Revocations
 from cellcascade.storage.file_disk import FileDisk
+from cellcascade.storage.record_file import write_record
 from tests.cascade import create_pair, draw_features
 from tests.waiting import block_until
 
@@ -125,6 +129,27 @@ def test_successor_that_has_missed_stored_settings_does_not_take_over(tower):
     os.utime(tower.directory / "etc/credentials/tower/ca.pem", (0, 0))
     successor.send_signal(signal.SIGCONT)
     assert successor.wait(60) == 1 and "have changed during the handover" in tower.read_log()
+    assert tower.request_generation() == 1
+
+
+def test_successor_adopts_the_revocations_that_are_stored_after_the_commit(tower):
+    predecessor = tower.start_serving(
+        patch=f'signal_before("tower.daemon:Tower", "release_outcomes", {signal.SIGSTOP})'
+    )
+    patch = """
+resolve_name("cellcascade.tower.handover.successor")._PREDECESSOR_EXIT_TIMEOUT_S = 60
+async def log_revocations(sync):
+    sync._context.log.emit_event("revocations", serials=sorted(sync._context.fleet.revoked_certificates))
+resolve_name("cellcascade.settings.sync:SettingsSync").run = log_revocations
+"""
+    successor = tower.start_process("--take-over", patch=patch)
+    tower.wait_until_stopped(predecessor)
+    directory = tower.directory / "etc/credentials/tower"
+    deployment_id = get_deployment_id(load_credentials(directory).keyring.verify_keys)
+    write_record(FileDisk(directory), REVOCATIONS_FILE, Revocations(deployment_id, frozenset({"ab"})))
+    predecessor.send_signal(signal.SIGCONT)
+    block_until(lambda: tower.read_events("revocations") or successor.poll() is not None)
+    assert [event["serials"] for event in tower.read_events("revocations")] == [["ab"]]
     assert tower.request_generation() == 1
 
 

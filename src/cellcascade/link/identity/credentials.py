@@ -163,14 +163,19 @@ class Credentials:
                 "operator's --credentials, or run `fleet renew ID` first"
             )
 
+    def merge_stored_keys(self) -> None:
+        """Add the keys in VERIFY_KEY_FILE to the keyring, unless the file is malformed."""
+        with contextlib.suppress(ValueError):
+            stored_keys = decode_verify_keys((self.directory / VERIFY_KEY_FILE).read_bytes())
+            self.keyring.verify_keys = merge_verify_keys(stored_keys, self.keyring.verify_keys)
+
     def install_trust(
         self, authority_certificates: bytes, verify_keys: list[VerifyKey], retired_names: Container[str]
     ) -> None:
         """Add the given authorities and keys to those in the directory. Only a retirement ends the trust in one."""
         keyring, key_path = self.keyring, self.directory / VERIFY_KEY_FILE
         keyring.verify_keys = merge_verify_keys(keyring.verify_keys, verify_keys)
-        with contextlib.suppress(ValueError):  # A malformed file is replaced.
-            keyring.verify_keys = merge_verify_keys(decode_verify_keys(key_path.read_bytes()), keyring.verify_keys)
+        self.merge_stored_keys()
         write_private_file(key_path, encode_verify_keys(keyring.verify_keys))
         authorities = x509.load_pem_x509_certificates(authority_certificates)
         with contextlib.suppress(ValueError):

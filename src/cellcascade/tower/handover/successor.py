@@ -47,7 +47,7 @@ class Successor:
         for tower in self._towers.values():
             while not tower.directories.try_lock() and time.monotonic() < lock_end_s:
                 await asyncio.sleep(_STATUS_INTERVAL_S)
-            await asyncio.to_thread(tower.open_directories)
+            await tower.open_directories()
 
     async def _complete_takeover(self, channel: Channel, commit: Commit) -> None:
         self._on_commit()

@@ -62,10 +62,6 @@ def print_figures(history: History) -> None:
     print("deltas in the newest weights:", len(check_deltas.count_deltas_in_weights(history)[max(history.generations)]))
     for name in ("refused", "discarded"):
         print(f"deltas {name}:", dict(Counter(event["reason"] for event in history.events[f"delta_{name}"])))
-    for host, stalls in history.group_events("stall", "host").items():
-        longest = sorted(stalls, key=lambda stall: -stall["duration_ms"])[:10]
-        descriptions = (f"{stall['duration_ms']:.0f} ms at {stall['time_s']:.2f} s" for stall in longest)
-        print(f"{len(stalls)} CPU stalls on {host}:", ", ".join(descriptions))
     print(f"slowest rollback without a fault: {max(check_fleet.measure_rollbacks(history).values(), default=0):.2f} s")
     for event in history.events["service_expected"]:
         counts = check_operations.count_escalations(history, event["time_s"], event["time_s"] + event["duration_s"])

@@ -93,7 +93,7 @@ def check_labels(history: History) -> Iterator[str]:
 
 
 def check_deadlines(history: History) -> Iterator[str]:
-    """A request's first record, which may be provisional, is due in 60 ms unless the tower or its client is paused."""
+    """A request's first record, which may be provisional, is due in 60 ms unless the tower is paused."""
     for tower_id, tower in history.towers.items():
         rows = np.append(tower.provisional, tower.received[~np.isin(tower.received["id"], tower.provisional["id"])])
         issued_ns = tower.find_issued_ns(rows)
@@ -102,10 +102,7 @@ def check_deadlines(history: History) -> Iterator[str]:
             (start_s, np.clip(received_s[issued_s <= end_s].max(initial=0), end_s, end_s + MAX_BACKLOG_S))
             for start_s, end_s in history.list_faults(tower_id, "pause")
         ]
-        client_pauses = history.list_faults(tower_id, "client_pause")
-        is_paused = mask_intervals(issued_s, pauses) | mask_client(rows, "python") & mask_intervals(
-            issued_s, client_pauses
-        )
+        is_paused = mask_intervals(issued_s, pauses)
         is_late = (rows["error"] == 0) & (received_s - issued_s > 0.06) & ~is_paused
         yield from describe_problems(history, tower_id, rows, {"first answer after 60 ms": is_late})
 

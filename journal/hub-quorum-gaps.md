@@ -47,6 +47,21 @@ polls its standby, so it orders two recoveries that share no hub. If no connecte
 
 The random epoch and the file `unpublished` stay. Witnesses end a repetition, but only those two prevent one while no tower is connected.
 
+## A late tower with a repeated number
+
+Until it took the next release, such a tower got the answers of the new generation 1. Its deltas met the new weights even after that,
+because a delta names only numbers, and an acknowledged one is exempt from staleness.
+
+| Option | Outcome |
+| --- | --- |
+| The hub refuses a tower whose poll has another checksum | A restarted tower escalates before it has polled all three machines. It also misses the deltas that wait until the tower has the next release |
+| A checksum in every escalation | Correct, but 5 bytes in each datagram |
+| **A checksum until the worker has accepted it in this session** | Chosen. A rebuilt hub knows no earlier session. Other requests grow by 1 byte |
+| A delta names its base's content hash | A hub that takes an acknowledged delta again may know only a later generation of the lineage |
+| **A delta names the fleet's token** | Chosen. The first import draws it, and every manifest already inherits it |
+
+The hub defers an acknowledged delta with another token instead of refusing it, because a backup may have its lineage.
+
 ## Two cores
 
 A running core must recover if a returning hub has the higher promise of a dead core, and must stop if that promise is a successor's.

@@ -61,7 +61,9 @@ def create_context(node_id="tower", port=7400, worker_count=1, host="127.0.0.1",
 
 def load_served_model(generation, for_hub):
     pair = create_pair(generation)
-    return ServedModel(generation, FEATURE_COUNT, pair.gates, pair.hub if for_hub else pair.tower, for_hub)
+    model = ServedModel(generation, FEATURE_COUNT, pair.gates, pair.hub if for_hub else pair.tower, for_hub)
+    model.checksum = create_manifest(generation, pair).content_checksum
+    return model
 
 
 def draw_features(row_count, seed=0):

@@ -39,6 +39,8 @@ class DeltaHeader(msgspec.Struct, frozen=True, array_like=True):
     """In an attempt's first chunk: the processes that ran before the first attempt, so they forgot no vote on it."""
     acknowledgement: Acknowledgement | None = None
     """Only with RESUBMIT_DELTA."""
+    fleet_token: Annotated[str, msgspec.Meta(max_length=64)] | None = None
+    """From the provenance of the base generation. Towers up to release 0.4.3 send none."""
 
     def encode_statement(self, hub_id: str, lineage: int) -> bytes:
         fields = self.id, self.base_generation, self.payload, hub_id, lineage

@@ -75,6 +75,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
         gates = [gate.list_hashed_fields() for gate in self.gates]
         return hashlib.sha256(msgspec.msgpack.encode((self.tower.spec, self.hub.spec, gates))).hexdigest()
 
+    @property
+    def content_checksum(self) -> int:
+        return int(self.content_hash[:8], 16)
+
 
 HubSets = tuple[tuple[str, ...], ...]
 """The IDs of the hubs that form quorums. During a change, the old set and the new one."""

@@ -10,7 +10,7 @@ import msgspec
 FIRST, COPY, BACKUP = range(3)
 """The kinds of message. A worker computes a BACKUP only in idle time, because another worker has it too."""
 MAX_PART_COUNT = 255
-REQUEST_OVERHEAD_BYTES, MESSAGE_OVERHEAD_BYTES = 13, 16
+REQUEST_OVERHEAD_BYTES, MESSAGE_OVERHEAD_BYTES = 18, 16
 RESPONSE_OVERHEAD_BYTES, ANSWER_OVERHEAD_BYTES = 17, 3
 """Upper bounds on the bytes around the rows and the probabilities."""
 MAX_RATE_LIMIT = 0xFFFF
@@ -38,6 +38,8 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     part_index: Annotated[int, msgspec.Meta(ge=0, lt=MAX_PART_COUNT)] = 0
     part_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PART_COUNT)] = 1
     """A message that exceeds a datagram is sent alone, in this many parts. Parts of its copies are interchangeable."""
+    checksum: int = 0
+    """Of the generation, until the worker has accepted it in this session. A total loss can repeat a number."""
 
 
 class Advice(msgspec.Struct, array_like=True, gc=False, frozen=True):
@@ -73,14 +75,14 @@ def count_parts(body_bytes: int, max_payload_bytes: int) -> int:
     return -(-body_bytes // (max_payload_bytes - REQUEST_OVERHEAD_BYTES - MESSAGE_OVERHEAD_BYTES))
 
 
-def encode_requests(generation: int, messages: list[Message], max_payload_bytes: int) -> list[bytes]:
+def encode_requests(generation: int, messages: list[Message], max_payload_bytes: int, checksum: int = 0) -> list[bytes]:
     """Return the payload of each datagram. Several `messages` must fit one datagram."""
-    if len(payload := encode_payload(Request(generation, messages))) <= max_payload_bytes:
+    if len(payload := encode_payload(Request(generation, messages, 0, 1, checksum))) <= max_payload_bytes:
         return [payload]
     (message,) = messages
     size, count = len(message.body), count_parts(len(message.body), max_payload_bytes)
     bodies = [message.body[index * size // count : (index + 1) * size // count] for index in range(count)]
     return [
-        encode_payload(Request(generation, [msgspec.structs.replace(message, body=body)], index, count))
+        encode_payload(Request(generation, [msgspec.structs.replace(message, body=body)], index, count, checksum))
         for index, body in enumerate(bodies)
     ]

@@ -39,7 +39,7 @@ async def run_trainer():
     results = asyncio.Queue()
     fleet = SimpleNamespace(learning=LearningSettings(delta_period_s=0.01, training_cpu_share=0.5))
     context = NodeContext("tower-1", fleet, None, EventLog("tower-1", results.put_nowait), Random(0))
-    trainer = TowerTrainer(context, results.put)
+    trainer = TowerTrainer(context, lambda content, fleet_token: results.put(content))
     activate_model(trainer, get_trained_pair().tower, number=5, lineage=1)
     async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
         task = tasks.create_task(trainer.run())

@@ -292,6 +292,8 @@ class DeltaAdmission:
             return await self._readmit_delta(header, header.acknowledgement)
         fleet = self._context.fleet
         reason = find_refusal_reason(header.base_generation, head, self._view, fleet.release.generation_period_s)
+        if not reason and self._is_from_lost_fleet(header, header.base_generation):
+            reason = RefusalReason.REPLACED
         if reason or header.payload.size_bytes > fleet.deltas.max_delta_bytes:
             await self._vote_to_refuse(header, reason or RefusalReason.INVALID)
             return None
@@ -316,6 +318,11 @@ class DeltaAdmission:
         upload.spec = await self._view.fetch_tower_spec(manifest.number)
         return upload
 
+    def _is_from_lost_fleet(self, header: DeltaHeader, generation: int) -> bool:
+        """After the loss of the core and every hub, `generation` and its lineage may have repeated numbers."""
+        manifest = self._view.get_manifest(generation)
+        return manifest is not None and header.fleet_token not in (None, manifest.provenance.fleet_token)
+
     async def _readmit_delta(self, header: DeltaHeader, acknowledgement: Acknowledgement) -> Upload:
         """Take an acknowledged delta that this hub lacks. Only its first admission judges it."""
         statement = header.encode_statement(acknowledgement.hub_id, lineage := acknowledgement.lineage)
@@ -324,6 +331,8 @@ class DeltaAdmission:
         if not numbers or not self._view.is_caught_up():
             self._store.awaited_lineages[header.id.tower_id] = lineage
             raise RetryLaterError(f"{self._context.node_id} lacks the head or a generation of lineage {lineage}")
+        if self._is_from_lost_fleet(header, max(numbers)):  # The tower keeps it, for a backup of its own lineage.
+            raise RetryLaterError(f"lineage {lineage} of {header.id} was lost, and an import has repeated its number")
         upload = self._start_upload(header, lineage)
         self._stop_awaiting_lineage(header.id.tower_id, lineage)
         self._context.log.emit_event("delta_readmitted", delta_id=str(header.id), sha256=header.payload.sha256)

@@ -92,6 +92,7 @@ class ModelLoader:
         served = ServedModel(
             manifest.number, manifest.feature_count, manifest.gates, runtime.description, True, runtime
         )
+        served.checksum = manifest.content_checksum
         return LoadedModel(served, runtime.cost, runtime.rows_per_s)
 
     def _load_runtime(self, spec: ModelSpec) -> _MeasuredRuntime:

@@ -81,7 +81,10 @@ class RequestServer:
                 tower = towers[envelope.session] = TowerState(envelope.session.is_guest, active_s=now_s)
             if request.part_count > 1 and tower:
                 tower.join_parts(request)
-            if (model := models.get(request.generation)) is None or tower is None:
+            model = models.get(request.generation)
+            if request.checksum and model and request.checksum != model.checksum:
+                model = None
+            if model is None or tower is None:
                 reason = FallbackReason.NONE if model else FallbackReason.GENERATION_UNAVAILABLE
                 response = Response(request.generation, reason, self._get_advice(envelope.session.is_guest), [])
                 self.responses.append((envelope, encode_payload(response)))

@@ -104,7 +104,7 @@ class SimulatedTower:
                 (manifest, model), seed = self._active, random.getrandbits(32)
                 training = train_delta(model, manifest.number, manifest.lineage, draw_rows(24, seed), settings, seed)
                 with contextlib.suppress(OSError):
-                    await self._sender.seal_delta(run_to_completion(training))
+                    await self._sender.seal_delta(run_to_completion(training), manifest.provenance.fleet_token)
             await asyncio.sleep(settings.delta_period_s)
 
 
@@ -115,7 +115,9 @@ async def run_simulated_hub(node: VirtualNode) -> None:
 
     def load_served_model(manifest: Manifest) -> ServedModel:
         model = load_model(BlobStore(context.disk), manifest.hub.spec)
-        return ServedModel(manifest.number, manifest.feature_count, manifest.gates, model, for_hub=True)
+        served_model = ServedModel(manifest.number, manifest.feature_count, manifest.gates, model, for_hub=True)
+        served_model.checksum = manifest.content_checksum
+        return served_model
 
     async def set_generations(manifests: list[Manifest]) -> dict[int, LoadReport]:
         nonlocal served_models

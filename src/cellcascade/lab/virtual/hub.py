@@ -62,6 +62,7 @@ class VirtualWorker:
         for number in self._machine.generations:
             generation = create_generation(number, feature_count)
             model = ServedModel(number, feature_count, generation.manifest.gates, generation.hub, for_hub=True)
+            model.checksum = generation.manifest.content_checksum
             models[model] = estimate_model_cost(self._machine.scenario, for_hub=True)
         self.server.set_models(models)
 

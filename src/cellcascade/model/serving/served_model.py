@@ -28,6 +28,8 @@ class ServedModel:
     ) -> None:
         """Without a `runtime`, this loads the default one."""
         self.generation = generation
+        self.checksum = 0
+        """The manifest's `content_checksum`, if the model takes part in escalations."""
         self.feature_count = feature_count
         self.heads = model.spec.heads
         self.gates = gates

@@ -106,6 +106,7 @@ class DecisionService:
     ) -> Callable[[], None]:
         """Load the tower model of `manifest`, and return the function that makes it the active generation."""
         served_model = loaded_model or await load_tower_model(manifest, model)
+        served_model.checksum = manifest.content_checksum
         health = await asyncio.to_thread(ModelHealth, served_model)
 
         def activate_generation() -> None:

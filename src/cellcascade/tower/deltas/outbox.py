@@ -100,7 +100,7 @@ class Outbox:
             self._deferred_acknowledgements[str(entry.header.id)] = entry.header.acknowledgement
         await self._record_read_error(str(entry.header.id), error)
 
-    async def seal_delta(self, content: DeltaContent) -> None:
+    async def seal_delta(self, content: DeltaContent, fleet_token: str | None) -> None:
         """Give `content` an ID and store it durably. Raise OSError if the disk is full."""
         delta_id = DeltaId(self._context.node_id, self._boot_id, self._next_sequence)
         self._next_sequence += 1
@@ -109,7 +109,7 @@ class Outbox:
         timer = asyncio.get_running_loop().call_later(STALL_TIMEOUT_S, context.set_condition, "disk_stalled", problem)
         try:
             entry, archive_error = await run_job(
-                _write_entry, context.disk, context.archive, hub_id, Delta(delta_id, content)
+                _write_entry, context.disk, context.archive, hub_id, Delta(delta_id, content), fleet_token
             )
         finally:
             timer.cancel()
@@ -215,10 +215,12 @@ class Outbox:
         await self._delete_files(name)
 
 
-def _write_entry(disk: Disk, archive: Disk | None, hub_id: str, delta: Delta) -> tuple[OutboxEntry, str | None]:
+def _write_entry(
+    disk: Disk, archive: Disk | None, hub_id: str, delta: Delta, fleet_token: str | None
+) -> tuple[OutboxEntry, str | None]:
     """Return the entry, and the archive's error if it had one."""
     payload, archive_error = msgspec.msgpack.encode(delta), None
-    header = DeltaHeader(delta.id, delta.content.base_generation, compute_blob_ref(payload))
+    header = DeltaHeader(delta.id, delta.content.base_generation, compute_blob_ref(payload), fleet_token=fleet_token)
     if archive:
         try:
             archive.write_file(f"deltas/{delta.id}", payload)

@@ -44,9 +44,9 @@ class DeltaSender:
         self._machine_index = context.random.getrandbits(16)
         self._failure_count = 0
 
-    async def seal_delta(self, content: DeltaContent) -> None:
+    async def seal_delta(self, content: DeltaContent, fleet_token: str | None = None) -> None:
         """Queue `content` durably for upload. Raise OSError if the disk is full."""
-        await self._outbox.seal_delta(content)
+        await self._outbox.seal_delta(content, fleet_token)
         self._upload_requested.set()
 
     async def run(self) -> None:

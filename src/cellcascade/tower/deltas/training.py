@@ -41,7 +41,7 @@ _REQUEST_SAMPLES_PER_PERIOD = 8
 class TowerTrainer:
     """At the end of each period, trains a copy of the active model on the period's outcomes and seals the change."""
 
-    def __init__(self, context: NodeContext, seal_delta: Callable[[DeltaContent], Awaitable[object]]) -> None:
+    def __init__(self, context: NodeContext, seal_delta: Callable[[DeltaContent, str], Awaitable[object]]) -> None:
         self.scorer = OutcomeScorer(context)
         self.list_requests: Callable[[], dict[int, Floats]] = dict
         """Returns the features of the active generation's last requests, by decision type."""
@@ -136,7 +136,7 @@ class TowerTrainer:
             self._objective = objective
         self._context.metrics["trained_rows_total"] += content.row_count
         try:
-            await self._seal_delta(content)
+            await self._seal_delta(content, manifest.provenance.fleet_token)
         except OSError as error:
             self._context.log.emit_event("delta_seal_failed", "warning", error=str(error))
 

@@ -16,6 +16,8 @@ from cellcascade.link.budget.buckets import TrafficClass
 from cellcascade.link.datagram.flow import DelayEstimator, Exchange
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.link.datagram.schedule import HOST_TIME_S
+from cellcascade.link.datagram.tower_session import TowerSession
+from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.protocol.client import FallbackReason
 from cellcascade.protocol.escalation import (
     ANSWER_OVERHEAD_BYTES,
@@ -78,9 +80,9 @@ class BatchSender:
         self._delay = DelayEstimator(1 / 32)
         """What an exchange takes beyond its round trip and its first batch's bytes: queues, other batches, the hub."""
 
-    def send_probe(self, worker: HubWorker, generation: int, padding_bytes: int, now_s: float) -> None:
+    def send_probe(self, worker: HubWorker, model: ServedModel, padding_bytes: int, now_s: float) -> None:
         messages = [Message(0, BACKUP, 0, bytes(padding_bytes))] if padding_bytes else []
-        if exchange := self._send_messages(worker, generation, messages, [], now_s, now_s + _PROBE_LIFETIME_S):
+        if exchange := self._send_messages(worker, model, messages, [], now_s, now_s + _PROBE_LIFETIME_S):
             self._selector.record_request(worker, exchange, 0)
 
     def send_batch(self, batch: Batch, workers: list[HubWorker], now_s: float, next_step_s: float) -> None:
@@ -189,7 +191,7 @@ class BatchSender:
         if arrival_s + 2 * worker.flow.delay.get_bound_s() > deadline_s and not worker.advice.rate_limit:
             deadline_s = max(map(get_deadline_s, rows))  # A late oldest row must not make the hub refuse the others.
         deadline_s -= datagram.response_bytes / link.rate_bytes_per_s
-        if exchange := self._send_messages(worker, rows[0].model.generation, messages, batches, now_s, deadline_s):
+        if exchange := self._send_messages(worker, rows[0].model, messages, batches, now_s, deadline_s):
             overdue_s = self._selector.record_request(worker, exchange, new_row_count)
             for batch in batches:
                 batch.attempts.append((worker, exchange))
@@ -199,7 +201,7 @@ class BatchSender:
     def _send_messages(
         self,
         worker: HubWorker,
-        generation: int,
+        model: ServedModel,
         messages: list[Message],
         batches: list[Batch],
         now_s: float,
@@ -210,8 +212,9 @@ class BatchSender:
         response_bytes = RESPONSE_OVERHEAD_BYTES + ANSWER_OVERHEAD_BYTES * len(messages)
         for batch in batches:
             response_bytes += batch.answer_bytes
-        callback = partial(self._handle_response, worker, generation, batches)
-        for payload in encode_requests(generation, messages, scheduler.max_payload_bytes):
+        callback = partial(self._handle_response, worker, worker.machine.session, model, batches)
+        checksum = 0 if worker.accepted_checksum == (worker.machine.session, model.checksum) else model.checksum
+        for payload in encode_requests(model.generation, messages, scheduler.max_payload_bytes, checksum):
             exchange = scheduler.send_request(
                 worker.machine, worker.channel, _ESCALATION, payload, response_bytes, callback, now_s, deadline_s
             )
@@ -255,15 +258,23 @@ class BatchSender:
             self.batches.remove(batch)
 
     def _handle_response(
-        self, worker: HubWorker, generation: int, batches: list[Batch], payload: bytes, exchange: Exchange, now_s: float
+        self,
+        worker: HubWorker,
+        session: TowerSession | None,
+        model: ServedModel,
+        batches: list[Batch],
+        payload: bytes,
+        exchange: Exchange,
+        now_s: float,
     ) -> None:
         try:
             response = decode_response(payload)
         except DECODE_ERRORS:
             return
-        if response.generation != generation:
+        if response.generation != model.generation:
             return
-        has_generation = response.reason != _GENERATION_UNAVAILABLE
+        if has_generation := response.reason != _GENERATION_UNAVAILABLE:
+            worker.accepted_checksum = session, model.checksum
         self._selector.record_response(worker, exchange, response.advice if has_generation else None)
         if not batches:
             return

@@ -221,7 +221,7 @@ class Escalator:
         padding_bytes = is_too_slow * min(model.row_codec.compact_row_bytes, self.scheduler.max_payload_bytes // 2)
         is_urgent = bool(self._refusal) or self._is_probe_requested
         for worker in self.selector.take_probe_targets(is_urgent, self.is_primary, now_s):
-            self._sender.send_probe(worker, model.generation, padding_bytes, now_s)
+            self._sender.send_probe(worker, model, padding_bytes, now_s)
 
     def _send_rows(self, now_s: float, next_step_s: float) -> None:
         """Send batches while the uplink is about to be idle, and shed the rows for which the next one is too late."""

@@ -12,7 +12,7 @@ from operator import attrgetter
 from cellcascade.link.datagram.envelope import CALL_CHANNEL, FIRST_WORKER_CHANNEL
 from cellcascade.link.datagram.flow import Exchange, Flow
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
-from cellcascade.link.datagram.tower_session import MachineState
+from cellcascade.link.datagram.tower_session import MachineState, TowerSession
 from cellcascade.model.serving.cost import HUB_CALL_S
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.escalation import NO_GUEST_ROWS, PROBE_INTERVAL_S, Advice
@@ -44,6 +44,8 @@ class HubWorker:
     hold_s: float = 0.0
     is_ready: bool = False
     """Whether its latest response shows that it has the tower's generation, and is not stopping."""
+    accepted_checksum: tuple[TowerSession | None, int] = (None, 0)
+    """The last checksum of a generation that it has accepted, with the session of that request."""
     advice: Advice = field(default_factory=Advice)
     unanswered: deque[tuple[float, float]] = field(default_factory=lambda: deque(maxlen=256))
     """The send time and the overdue time of each request after the latest one that it answered."""

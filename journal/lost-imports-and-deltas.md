@@ -62,7 +62,7 @@ Evicting a void fold once its refold appears would not work: by then it is final
 | A refused delta in a void fold | No violation, if the fold was never final, no tower ran it and it cannot be restored | No model that anyone can use contains the delta |
 | `excused_no_copy` | Only if a fault has changed the delta's own files on its tower. Before, any damage to that tower was enough | The hub's copies and the tower's were gone at one time. If only the acknowledgement is gone, the rebuilt hub sees what a stale delta would send |
 | A rollback during an enforced trial | Only a rollback to the released generation. Before, any | It keeps the models in trial, so their rejection loses no command |
-| Commands before the `exclude` of a hub that is then lost | Unchanged, and now counted | With the core lost too, the excluded hubs can be the whole write quorum. It is wider than that argument: it includes commands that other hubs store |
+| Commands before the `exclude` of a hub that is then lost | Only if every hub that stored the command at its confirmation is lost. Before, all of them | With the core lost too, the excluded hubs can be the whole write quorum |
 | `excused_unordered` | Unchanged | Two recoveries that share no hub have no common input that could order them |
 
 A tower also logged `delta_acknowledged` while its full disk refused the acknowledgement. A restart lost that, exactly like a response that never arrived, so the event now follows the write.

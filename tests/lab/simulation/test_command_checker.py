@@ -63,6 +63,19 @@ def test_command_from_before_an_exclusion_must_return_with_its_hub():
     assert checker.list_lost_commands(Observation(60, RESUMED, 1))
 
 
+def test_command_from_before_an_exclusion_is_waived_only_once_every_hub_that_stored_it_is_lost():
+    checker = build_checker(PAUSE, command := build_command(True, 20, 21))
+    command.hub_ids = {"excluded", "other"}
+    checker.commands[EXCLUSION].append(build_command(True, 30, 31))
+    checker.record_hub_loss("excluded")
+    checker.waive_excluded_commands()
+    assert checker.list_lost_commands(Observation(40, RESUMED, 1), are_hubs_back=True)
+    assert checker.count_waived_commands() == 0
+    checker.record_hub_loss("other")
+    assert not checker.list_lost_commands(Observation(40, RESUMED, 1), are_hubs_back=True)
+    assert checker.count_waived_commands() == 1
+
+
 def test_command_of_a_forced_epoch_may_be_missing_only_until_the_excluded_hubs_store_it():
     checker = build_checker(PAUSE, build_command(True, 20, 21))
     checker.record_epoch(10, 2_000_001, lacks_excluded_hub=True)

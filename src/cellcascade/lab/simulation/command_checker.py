@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from cellcascade.generation.manifest import Release
 from cellcascade.lab.simulation.network import MAX_DELAY_S, VirtualNode
@@ -28,6 +28,8 @@ class Command:
     """The operator's process, which runs only this command."""
     start_s: float
     confirmed_s: float = math.inf
+    hub_ids: set[str] = field(default_factory=set)
+    """The hubs that stored it at `confirmed_s`, and have not been lost since."""
 
     def may_follow(self, time_s: float) -> bool:
         """Return whether the command can have taken effect after `time_s`. A timeout does not stop its handlers."""
@@ -78,18 +80,27 @@ class CommandChecker:
 
     def count_waived_commands(self) -> int:
         commands = (item for subject, items in self.commands.items() if subject != EXCLUSION for item in items)
-        return sum(item.start_s <= self._waived_until_s and item.confirmed_s < math.inf for item in commands)
+        return sum(self._is_waived(item) and item.confirmed_s < math.inf for item in commands)
+
+    def record_hub_loss(self, hub_id: str) -> None:
+        for commands in self.commands.values():
+            for command in commands:
+                command.hub_ids.discard(hub_id)
 
     def waive_excluded_commands(self) -> None:
-        """An excluded hub is gone, and with it possibly the commands from before the last exclusion."""
+        """An excluded hub is gone, and with it the commands from before the last exclusion that no other hub has."""
         self._waived_until_s = self.commands[EXCLUSION][-1].client.last_served_s
+
+    def _is_waived(self, command: Command) -> bool:
+        return command.start_s <= self._waived_until_s and not command.hub_ids
 
     def list_lost_commands(self, observation: Observation, *, are_hubs_back: bool = False) -> list[str]:
         """A command from before an exclusion, or from a split epoch that the core missed, awaits `are_hubs_back`."""
         problems, release = [], observation.release
         for subject, commands in self.commands.items():
-            confirmed = [item for item in commands if self._waived_until_s < item.start_s <= item.confirmed_s]
-            confirmed = [item for item in confirmed if item.confirmed_s < observation.start_s]
+            confirmed = [
+                item for item in commands if item.confirmed_s < observation.start_s and not self._is_waived(item)
+            ]
             if subject == MODELS:
                 confirmed = [item for item in confirmed if item.value not in self._revocable_numbers]
             if not confirmed or subject == EXCLUSION:

@@ -2,18 +2,24 @@
 
 import asyncio
 import contextlib
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.admin.core_client import DEFAULT_TIMEOUT_S, CoreClient
 from cellcascade.errors import InputError
+from cellcascade.generation.commands import get_command_sequence
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import LIST_GENERATIONS, GenerationQuery
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
+from cellcascade.generation.signing import decode_signed, verify_record
+from cellcascade.hub.generations.release_tracker import RELEASE_FILE
 from cellcascade.lab.simulation import command_checker as subjects
 from cellcascade.lab.simulation.command_checker import Command, CommandChecker, Observation
+from cellcascade.lab.simulation.daemons import KEYRING
 from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.lab.simulation.history import SimulatedArchive
 from cellcascade.lab.simulation.network import VirtualNetwork, VirtualNode
 from cellcascade.lab.simulation.workload import create_model_pair
 from cellcascade.link.rpc import CallError
@@ -77,6 +83,7 @@ class SimulatedOperator:
         await self._run_command(subjects.EXCLUSION, True, send_exclusion)
 
     def handle_hub_loss(self, hub_id: str) -> None:
+        self._checker.record_hub_loss(hub_id)
         if hub_id in self._excluded_hub_ids:
             self._checker.waive_excluded_commands()
 
@@ -131,8 +138,23 @@ class SimulatedOperator:
         async def run_until_confirmed() -> None:
             command.value = await run(CoreClient(self._network.fleet, node, timeout_s=timeout_s)) or value
             command.confirmed_s = loop.time()
+            command.hub_ids = self._find_storing_hubs(subject, command.value)
 
         await self._call_core(run_until_confirmed())
+
+    def _find_storing_hubs(self, subject: str, value: int) -> set[str]:
+        """Return the hubs of which two machines store the newest command on `subject`, and have loaded its models."""
+        fleet, nodes = self._network.fleet, self._network.nodes
+        if (state := SimulatedArchive(nodes).read_state(fleet)) is None:
+            return set()
+        counts, sequence = Counter[str](), get_command_sequence(state.release, subject)
+        for machine_id in fleet.machines_by_id:
+            with contextlib.suppress(KeyError, InputError):
+                release = verify_record(decode_signed(nodes[machine_id].disk.files[RELEASE_FILE]), Release, KEYRING)
+                has_models = subject != subjects.MODELS or nodes[machine_id].context.metrics["generation"] == value
+                if has_models and get_command_sequence(release, subject) == sequence:
+                    counts[fleet.get_hub(machine_id).id] += 1
+        return {hub_id for hub_id, count in counts.items() if count >= 2}
 
     async def _call_core(self, call: Awaitable[ResultT]) -> ResultT | None:
         with contextlib.suppress(CallError, InputError, TimeoutError):

@@ -56,7 +56,7 @@ because a delta names only numbers, and an acknowledged one is exempt from stale
 | --- | --- |
 | The hub refuses a tower whose poll has another checksum | A restarted tower escalates before it has polled all three machines. It also misses the deltas that wait until the tower has the next release |
 | A checksum in every escalation | Correct, but 5 bytes in each datagram |
-| **A checksum until the worker has accepted it in this session** | Chosen. A rebuilt hub knows no earlier session. Other requests grow by 1 byte |
+| **A checksum until the worker has accepted it in this session** | Chosen. A rebuilt hub knows no earlier session. Other requests keep their bytes; one more changed two results under overload in virtual time |
 | A delta names its base's content hash | A hub that takes an acknowledged delta again may know only a later generation of the lineage |
 | **A delta names the fleet's token** | Chosen. The first import draws it, and every manifest already inherits it |
 

@@ -3,6 +3,7 @@
 An empty payload is a ping, and its response is empty too. A request without messages is a probe.
 """
 
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -10,9 +11,10 @@ import msgspec
 FIRST, COPY, BACKUP = range(3)
 """The kinds of message. A worker computes a BACKUP only in idle time, because another worker has it too."""
 MAX_PART_COUNT = 255
-REQUEST_OVERHEAD_BYTES, MESSAGE_OVERHEAD_BYTES = 18, 16
+MESSAGE_ID_COUNT = 1 << 32
+REQUEST_OVERHEAD_BYTES, MESSAGE_OVERHEAD_BYTES = 13, 16
 RESPONSE_OVERHEAD_BYTES, ANSWER_OVERHEAD_BYTES = 17, 3
-"""Upper bounds on the bytes around the rows and the probabilities."""
+"""Upper bounds on the bytes around the rows and the probabilities. The sum of the first two includes a checksum."""
 MAX_RATE_LIMIT = 0xFFFF
 NO_GUEST_ROWS = 1
 """A guest that gets this rate limit sends the worker no rows."""
@@ -38,8 +40,12 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     part_index: Annotated[int, msgspec.Meta(ge=0, lt=MAX_PART_COUNT)] = 0
     part_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PART_COUNT)] = 1
     """A message that exceeds a datagram is sent alone, in this many parts. Parts of its copies are interchangeable."""
+
+
+class CheckedRequest(Request):
+    """Sent until the worker has accepted `checksum` in this session. A total loss can repeat a generation number."""
+
     checksum: int = 0
-    """Of the generation, until the worker has accepted it in this session. A total loss can repeat a number."""
 
 
 class Advice(msgspec.Struct, array_like=True, gc=False, frozen=True):
@@ -67,7 +73,7 @@ class Response(msgspec.Struct, array_like=True, gc=False):
 
 
 encode_payload = msgspec.msgpack.Encoder().encode
-decode_request = msgspec.msgpack.Decoder(Request).decode
+decode_request = msgspec.msgpack.Decoder(CheckedRequest).decode
 decode_response = msgspec.msgpack.Decoder(Response).decode
 
 
@@ -77,12 +83,13 @@ def count_parts(body_bytes: int, max_payload_bytes: int) -> int:
 
 def encode_requests(generation: int, messages: list[Message], max_payload_bytes: int, checksum: int = 0) -> list[bytes]:
     """Return the payload of each datagram. Several `messages` must fit one datagram."""
-    if len(payload := encode_payload(Request(generation, messages, 0, 1, checksum))) <= max_payload_bytes:
+    create_request = partial(CheckedRequest, checksum=checksum) if checksum else Request
+    if len(payload := encode_payload(create_request(generation, messages))) <= max_payload_bytes:
         return [payload]
     (message,) = messages
     size, count = len(message.body), count_parts(len(message.body), max_payload_bytes)
     bodies = [message.body[index * size // count : (index + 1) * size // count] for index in range(count)]
     return [
-        encode_payload(Request(generation, [msgspec.structs.replace(message, body=body)], index, count, checksum))
+        encode_payload(create_request(generation, [msgspec.structs.replace(message, body=body)], index, count))
         for index, body in enumerate(bodies)
     ]

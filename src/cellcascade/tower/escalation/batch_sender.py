@@ -24,6 +24,7 @@ from cellcascade.protocol.escalation import (
     BACKUP,
     COPY,
     FIRST,
+    MESSAGE_ID_COUNT,
     MESSAGE_OVERHEAD_BYTES,
     RESPONSE_OVERHEAD_BYTES,
     Message,
@@ -87,7 +88,7 @@ class BatchSender:
 
     def send_batch(self, batch: Batch, workers: list[HubWorker], now_s: float, next_step_s: float) -> None:
         """Send a new `batch` to one of `workers`, together with the attempts that are due."""
-        batch.message_id = next(self._message_ids)
+        batch.message_id = next(self._message_ids) % MESSAGE_ID_COUNT
         self._scheduler.record_escalation_demand(batch.request_bytes + batch.response_bytes, now_s)
         self.send_attempts(now_s, next_step_s, _start_datagram(batch, workers))
         if batch.attempts:

@@ -13,6 +13,7 @@ from cellcascade.delta.content import validate_delta
 from cellcascade.delta.patch import apply_patch
 from cellcascade.delta.sample import decode_sample
 from cellcascade.errors import InputError
+from cellcascade.generation.provenance import Provenance
 from cellcascade.model.format.rows import allocate_rows, decode_rows, select_rows
 from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector
 from cellcascade.model.spec import Gate
@@ -30,7 +31,9 @@ def activate_model(trainer, model, number, lineage):
     gates = [Gate(head.decision_type, 0.1, 1.0, 1.0) for head in model.spec.heads]
     with np.errstate(all="ignore"):
         served_model = TowerModel(number, 8, gates, model)
-    trainer.set_generation(SimpleNamespace(number=number, lineage=lineage), model, served_model)
+    trainer.set_generation(
+        SimpleNamespace(number=number, lineage=lineage, provenance=Provenance()), model, served_model
+    )
 
 
 @contextlib.asynccontextmanager

@@ -320,8 +320,8 @@ class DeltaAdmission:
 
     def _is_from_lost_fleet(self, header: DeltaHeader, generation: int) -> bool:
         """After the loss of the core and every hub, `generation` and its lineage may have repeated numbers."""
-        manifest = self._view.get_manifest(generation)
-        return manifest is not None and header.fleet_token not in (None, manifest.provenance.fleet_token)
+        manifest = None if header.fleet_token is None else self._view.get_manifest(generation)
+        return manifest is not None and header.fleet_token != manifest.provenance.fleet_token
 
     async def _readmit_delta(self, header: DeltaHeader, acknowledgement: Acknowledgement) -> Upload:
         """Take an acknowledged delta that this hub lacks. Only its first admission judges it."""

@@ -177,6 +177,7 @@ class CoreClient:
         label: str = "",
         sources: tuple[PartSource, ...] = (),
         on_action_changes: Callable[[messages.ActionChanges], None] = lambda changes: None,
+        on_commit: Callable[[int], None] = lambda generation: None,
         on_hub_progress: ProgressCallback | None = None,
     ) -> int:
         """Upload the blobs of `pair` that the core lacks, and return the new generation once a write quorum stores it.
@@ -227,6 +228,7 @@ class CoreClient:
             pass
         if progress:
             progress(total_bytes, total_bytes)
+        on_commit(generation)
         await self._confirm_command(Confirmation(request.request_id, awaits_import=True), on_hub_progress)
         return generation
 
@@ -326,11 +328,12 @@ class CoreClient:
             return self.transport.call_method(site_id, CONFIRM_REQUEST, confirmation, CALL_TIMEOUT_S)
 
         loop, timeout_s = asyncio.get_running_loop(), COPY_TIMEOUT_S if confirmation.awaits_weights else None
-        previous, changed_s = ConfirmationProgress(), loop.time()
+        seen, changed_s = set[ConfirmationProgress](), loop.time()
         try:
             while not (response := await self.run_on_leader(request_confirmation, timeout_s)).is_stored:
-                if response != previous:
-                    previous, changed_s = response, loop.time()
+                if response not in seen:  # The attempts of a download that keeps failing repeat their byte counts.
+                    seen.add(response)
+                    changed_s = loop.time()
                 elif loop.time() > changed_s + DOWNLOAD_STALL_TIMEOUT_S:
                     raise CallError(f"the hubs' download has not advanced for {DOWNLOAD_STALL_TIMEOUT_S:g} s")
                 if progress:

@@ -25,6 +25,7 @@ from cellcascade.errors import InputError
 if TYPE_CHECKING:
     from rich.progress import Progress
 
+    from cellcascade.admin.core_client import CoreClient
     from cellcascade.model.schema import InputSpec
 
 _MAX_WIDTH = 16384
@@ -211,12 +212,18 @@ def publish_models(
             progress.update(task, description="Uploading", completed=sent_bytes, total=total_bytes)
 
         def show_hub_download(received_bytes: int, size_bytes: int) -> None:
-            description = "Committed. Waiting until half of the hubs store the models"
+            description = "Waiting until half of the hubs store the models"
             progress.update(task, description=description, completed=received_bytes, total=size_bytes or 1)
 
         marker = fleet.with_name(UNPUBLISHED_FILE)
         if not (marker.exists() or released.manifest):
             call_core(fleet, credentials, lambda client: client.skip_lost_numbers())
+
+        def record_commit(number: int) -> None:
+            with contextlib.suppress(OSError):  # It is gone, or the directory is read-only.
+                marker.unlink()
+            progress.console.print(f"Generation {number} is committed, and an interrupt no longer undoes it.")
+
         action_changes: list[ActionChanges] = []
         generation = call_core(
             fleet,
@@ -231,11 +238,11 @@ def publish_models(
                 label=label,
                 sources=sources,
                 on_action_changes=action_changes.append,
+                on_commit=record_commit,
                 on_hub_progress=show_hub_download,
             ),
         )
-        with contextlib.suppress(OSError):  # It is gone, or the directory is read-only.
-            marker.unlink()
+        outcome = call_core(fleet, credentials, lambda client: explain_ended_import(client, generation))
         action_fields, action_text = report_actions(pair, released, next(iter(action_changes), None), rows)
     thresholds = {gate.decision_type.label: round(gate.threshold, 4) for gate in pair.gates}
     counts = {"tower": pair.tower.spec.parameter_count, "hub": pair.hub.spec.parameter_count}
@@ -244,6 +251,7 @@ def publish_models(
     trial_text = (
         "" if skip_canary or not current else "\nIt is in its trial now; `cellcascade status` shows the verdict."
     )
+    trial_text = f"\n{outcome}" if outcome else trial_text
     kept_parts = [source.part for source in sources if source.is_kept and source.part != SCHEMA_PART]
     kept_text = f"Kept from the released generation: {', '.join(kept_parts)}\n" if kept_parts else ""
     serving = describe_hardware(settings, hardware)
@@ -266,6 +274,18 @@ def publish_models(
         f"Confidence thresholds: {', '.join(f'{label} {value}' for label, value in thresholds.items())}\n"
         f"Trainable parameters: tower {counts['tower']:,}, hub {counts['hub']:,}" + trial_text,
     )
+
+
+async def explain_ended_import(client: "CoreClient", number: int) -> str | None:
+    """Return why the import `number` is no longer in force, if that happened while the hubs downloaded it."""
+    from cellcascade.generation.operator_messages import LIST_GENERATIONS, GenerationQuery
+    from cellcascade.link.rpc import CallError
+
+    with contextlib.suppress(CallError):  # The import is confirmed, so the command must not fail.
+        for info in (await client.call_leader(LIST_GENERATIONS, GenerationQuery(number, 1))).generations:
+            if (record := info.record) and record.verdict in ("rejected", "withheld", "rolled_back", "replaced"):
+                return f"It is already {record.verdict.replace('_', ' ')}: {remove_control_characters(record.reason)}"
+    return None
 
 
 def export_models(

@@ -71,3 +71,20 @@ async def test_publish_fails_if_the_download_stalls(core, monkeypatch):
     fail_downloads(core, monkeypatch)
     with pytest.raises(UnconfirmedError, match="download has not advanced for 300 s"):
         await core.client.publish_models(build_pair(1), True, True)
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_publish_fails_if_each_attempt_of_the_download_fails_after_its_first_chunks(core, monkeypatch):
+    read_chunk, pair = ChunkRelay.read_chunk, build_pair(1)
+    hashes = {ref.sha256 for ref in pair.hub.spec.list_blobs()}
+
+    async def read_first_chunks(relay, request):
+        if request.sha256 in hashes:
+            await asyncio.sleep(2)
+            if request.offset:
+                raise OSError("I/O error")
+        return await read_chunk(relay, request)
+
+    monkeypatch.setattr(ChunkRelay, "read_chunk", read_first_chunks)
+    with pytest.raises(UnconfirmedError, match="download has not advanced"):
+        await asyncio.wait_for(core.client.publish_models(pair, True, True), 3 * DOWNLOAD_STALL_TIMEOUT_S)

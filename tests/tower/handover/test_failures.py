@@ -1,11 +1,19 @@
 """Either process fails at each step of a handover."""
 
+import contextlib
 import os
+import shutil
 import signal
 
 import psutil
 import pytest
 
+from cellcascade.link.identity.credentials import load_credentials
+from cellcascade.link.identity.keyring import get_deployment_id
+from cellcascade.node.deployment_marker import claim_directory
+from cellcascade.settings.revocations import REVOCATIONS_FILE, Revocations
+from cellcascade.storage.file_disk import FileDisk
+from cellcascade.storage.record_file import write_record
 from tests.cascade import create_pair, draw_features
 from tests.waiting import block_until
 
@@ -69,6 +77,46 @@ def test_successor_that_cannot_load_the_model_changes_no_file(tower):
     assert tower.request_generation() == 1 and path.read_bytes() == damaged
 
 
+def test_successor_with_unusable_directories_fails_before_the_commit(tower):
+    predecessor = tower.start_serving()
+    claim_directory(FileDisk(tower.directory / "foreign/tower"), "other")
+    shutil.copytree(tower.directory / "data/tower/blobs", tower.directory / "copy/tower/blobs")
+    read_only_patch = """
+def change_mode(path, *arguments, chmod=os.chmod, **options):
+    if str(path).endswith("data/tower"):
+        raise OSError(30, os.strerror(30))
+    chmod(path, *arguments, **options)
+os.chmod = change_mode
+"""
+    cases = [
+        ([], read_only_patch, "Read-only file system"),
+        (["--watermark-directory=foreign"], "", "holds files of another deployment"),
+        (["--data=copy"], "", "the successor must use the data directory"),
+    ]
+    for options, patch, message in cases:
+        assert tower.start_process("--detach", *options, patch=patch).wait(60) == 1 and message in tower.read_log()
+        assert predecessor.poll() is None and tower.request_generation() == 1
+
+
+def test_detached_successor_outlives_the_terminal_of_its_command(tower):
+    tower.start_serving()
+    command = tower.start_process("--detach")
+    assert command.wait(60) == 0
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(command.pid, signal.SIGHUP)
+    assert tower.request_generation() == 1
+
+
+@pytest.mark.parametrize(
+    "option", ["--unknown", "--fleet=missing", "--run-directory=" + 110 * "r"], ids=lambda text: text[:9]
+)
+def test_failed_start_under_systemd_delays_the_restart(tower, option):
+    patch = 'import time; time.sleep = lambda delay_s: os.write(2, b"delay: %g s" % delay_s)'
+    patch += '; resolve_name("cellcascade.cli.main")._START_DURATION_S = 60'
+    process = tower.start_process(option, patch=patch, env=os.environ | {"NOTIFY_SOCKET": "notify"})
+    assert process.wait(60) and "delay: 1 s" in tower.read_log()
+
+
 def test_handover_is_refused_without_memory_for_a_second_model(tower):
     tower.start_serving(patch='resolve_name("cellcascade.tower.handover.predecessor").measure_available_bytes = int')
     assert tower.start_process("--detach").wait(60) == 1 and "a second model needs" in tower.read_log()
@@ -81,6 +129,27 @@ def test_successor_that_has_missed_stored_settings_does_not_take_over(tower):
     os.utime(tower.directory / "etc/credentials/tower/ca.pem", (0, 0))
     successor.send_signal(signal.SIGCONT)
     assert successor.wait(60) == 1 and "have changed during the handover" in tower.read_log()
+    assert tower.request_generation() == 1
+
+
+def test_successor_adopts_the_revocations_that_are_stored_after_the_commit(tower):
+    predecessor = tower.start_serving(
+        patch=f'signal_before("tower.daemon:Tower", "release_outcomes", {signal.SIGSTOP})'
+    )
+    patch = """
+resolve_name("cellcascade.tower.handover.successor")._PREDECESSOR_EXIT_TIMEOUT_S = 60
+async def log_revocations(sync):
+    sync._context.log.emit_event("revocations", serials=sorted(sync._context.fleet.revoked_certificates))
+resolve_name("cellcascade.settings.sync:SettingsSync").run = log_revocations
+"""
+    successor = tower.start_process("--take-over", patch=patch)
+    tower.wait_until_stopped(predecessor)
+    directory = tower.directory / "etc/credentials/tower"
+    deployment_id = get_deployment_id(load_credentials(directory).keyring.verify_keys)
+    write_record(FileDisk(directory), REVOCATIONS_FILE, Revocations(deployment_id, frozenset({"ab"})))
+    predecessor.send_signal(signal.SIGCONT)
+    block_until(lambda: tower.read_events("revocations") or successor.poll() is not None)
+    assert [event["serials"] for event in tower.read_events("revocations")] == [["ab"]]
     assert tower.request_generation() == 1
 
 

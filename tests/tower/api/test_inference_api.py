@@ -53,7 +53,11 @@ async def tower():
 
     with tempfile.TemporaryDirectory() as directory:
         service = DecisionService(context, link, Path(directory, "tower.sock"), add_outcomes, EscalationAccount())
-        (await service.prepare_generation(SimpleNamespace(number=7, feature_count=3, gates=GATES), MODEL))()
+        (
+            await service.prepare_generation(
+                SimpleNamespace(number=7, feature_count=3, gates=GATES, content_checksum=0), MODEL
+            )
+        )()
         async with (
             run_components(service, service.history),
             run_listener(HttpEndpoints(context, InferenceApi(context, service).list_routes()), port),
@@ -240,7 +244,11 @@ async def test_tower_whose_model_fails_is_not_ready(tower, monkeypatch):
     monkeypatch.setattr(ServedModel, "compute_logits", lambda _, rows: np.full((len(rows), 6), np.nan, np.float32))
     await tower.service.request_decisions(0, np.ones((20, 3), np.float32))
     assert await call_triton(tower, read_readiness) == [False, False, True]
-    (await tower.service.prepare_generation(SimpleNamespace(number=8, feature_count=3, gates=GATES), MODEL))()
+    (
+        await tower.service.prepare_generation(
+            SimpleNamespace(number=8, feature_count=3, gates=GATES, content_checksum=0), MODEL
+        )
+    )()
     assert await call_triton(tower, read_readiness) == [False, False, False]
     await wait_until(lambda: "generation 8" in tower.context.conditions.get("model_failing", ""))
     monkeypatch.undo()

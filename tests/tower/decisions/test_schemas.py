@@ -31,7 +31,7 @@ async def activate_schema(tower, generation, schema):
     heads = (Head(DecisionType.HANDOFF, len(schema.outputs[0].class_names)),)
     tower.model = attach_schema(create_mlp((schema.column_count, 4), heads, seed=0), schema)
     gates = (Gate(DecisionType.HANDOFF, 0, 1, 1),)
-    manifest = SimpleNamespace(number=generation, feature_count=schema.column_count, gates=gates)
+    manifest = SimpleNamespace(number=generation, feature_count=schema.column_count, gates=gates, content_checksum=0)
     (await tower.service.prepare_generation(manifest, tower.model))()
     rows, compute_logits = [], tower.service.active.compute_logits
     tower.service.active.compute_logits = lambda features: rows.extend(features.tolist()) or compute_logits(features)

@@ -21,6 +21,7 @@ from cellcascade.model.schema import COLUMNS_PER_VALUE
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType, Floats
 from cellcascade.node.context import NodeContext
+from cellcascade.node.intervals import sleep_interval
 from cellcascade.telemetry.messages import DRIFT_CONDITION, MAX_DRIFTED_INPUT_COUNT, MAX_NAME_LENGTH
 from cellcascade.telemetry.peer_inputs import EXCHANGE_INPUTS, TowerInputs
 from cellcascade.tower.decisions.drift_detector import DriftDetector, Finding
@@ -57,7 +58,7 @@ class InputMonitor:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._exchange_periodically())
             while True:
-                await asyncio.sleep(self._context.fleet.telemetry.report_interval_s / _SAMPLES_PER_REPORT)
+                await sleep_interval(lambda: self._context.fleet.telemetry.report_interval_s, 1 / _SAMPLES_PER_REPORT)
                 if model := self._get_model():
                     await self._sample_rows(model)
 

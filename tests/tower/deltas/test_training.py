@@ -20,6 +20,7 @@ from cellcascade.model.spec import Gate
 from cellcascade.model.training.scores import summarize_scores
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
+from cellcascade.tower.deltas import training
 from cellcascade.tower.deltas.reservoir import OutcomeReservoir
 from cellcascade.tower.deltas.tower_model import TowerModel
 from cellcascade.tower.deltas.training import TowerTrainer
@@ -78,6 +79,26 @@ async def test_too_few_outcomes_carry_over_to_the_next_period_and_generation():
         trainer.add_outcomes(draw_rows(10))
         content = await results.get()
     assert (content.base_generation, content.row_count + len(decode_sample(content.sample).rows)) == (6, 20)
+
+
+async def test_taken_outcomes_include_those_in_training_and_yield_no_delta(monkeypatch):
+    has_started, may_finish, run_long_job = asyncio.Event(), asyncio.Event(), training.run_long_job
+
+    async def run_delayed_job(*arguments):
+        has_started.set()
+        await may_finish.wait()
+        return await run_long_job(*arguments)
+
+    monkeypatch.setattr(training, "run_long_job", run_delayed_job)
+    async with run_trainer() as (trainer, results):
+        trainer.add_outcomes(draw_rows(200))
+        await has_started.wait()
+        trainer.add_outcomes(draw_rows(5))
+        assert len(trainer.take_outcomes()) == 205
+        trainer.add_outcomes(draw_rows(132))
+        may_finish.set()
+        assert (await results.get()).row_count == 100
+        assert trainer.take_outcomes() is None
 
 
 async def test_import_discards_the_outcomes_of_the_previous_lineage():

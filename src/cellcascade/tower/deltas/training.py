@@ -17,7 +17,7 @@ from cellcascade.delta.records import DeltaContent
 from cellcascade.delta.sample import UNKNOWN_ORIGIN, SampleOrigin
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
-from cellcascade.model.format.rows import check_rows, select_rows
+from cellcascade.model.format.rows import check_rows, concatenate_rows, select_rows
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, LabelledRows, Model
 from cellcascade.model.training.anchors import MAX_ANCHOR_ROWS
@@ -49,6 +49,8 @@ class TowerTrainer:
         self._seal_delta = seal_delta
         self._active: tuple[Manifest, Model, TowerModel] | None = None
         self._reservoir: OutcomeReservoir | None = None
+        self._training: tuple[int, LabelledRows] | None = None
+        """The lineage and the rows of the training in progress."""
         self._first_generation = 0
         """The generation that was active when the reservoir got its first row."""
         self._objective = PLAIN_OBJECTIVE
@@ -82,9 +84,12 @@ class TowerTrainer:
         self.scorer.add_outcomes(rows)
 
     def take_outcomes(self) -> LabelledRows | None:
-        """Remove and return the sample of the current period."""
-        reservoir, self._reservoir = self._reservoir, None
-        return reservoir.get_rows() if reservoir else None
+        """Remove and return the samples of the current period and of a training in progress, which seals no delta."""
+        parts = [self._reservoir.get_rows()] if self._reservoir else []
+        if self._training and self._active and self._training[0] == self._active[0].lineage:
+            parts.append(self._training[1])
+        self._reservoir = self._training = None
+        return concatenate_rows(parts) if parts else None
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -124,6 +129,7 @@ class TowerTrainer:
         arguments = model, manifest.number, manifest.lineage, rows, settings, seed, origin
         self._add_requests()
         preserved = dict(self._requests), self._objective
+        self._training = manifest.lineage, rows
         try:
             content, objective = await run_long_job(
                 settings.training_cpu_share, _train_period, served_model.background_copy, *arguments, *preserved
@@ -131,6 +137,10 @@ class TowerTrainer:
         except Exception as error:  # Divergence or a faulty trainer plug-in must not stop decisions.
             self._context.log.emit_event("training_failed", "error", generation=manifest.number, error=repr(error))
             self._context.metrics["training_failures_total"] += 1
+            return
+        finally:
+            is_taken, self._training = self._training is None, None
+        if is_taken:
             return
         if self._active[0].lineage == manifest.lineage:
             self._objective = objective

@@ -50,6 +50,15 @@ only if the cost plus one standard error is within 5% of the baseline's. Draws o
 
 An equal import is therefore compared on more rows, and more often. The measured rates of false rejections are for one comparison.
 
+## On new seeds
+
+The earlier rates were for one comparison, and only for imports within 2%. With the repetitions, and with every retraining, a stage rejected at most 5 of 473
+imports within the 5% limit, all on traces, and none of 400 learned generations (`docs/performance.md`). On traces a third of the retrainings cost over 2% more
+in their worst decision type, so the earlier filter had left out most of the rejections. No limit was changed.
+
+`bench quality` on eight new seeds had one figure 2.4 standard errors above that of 0.4.3: the cascade after 30 generations without drift, by 0.0013. The mean over the
+generations differed by 0.0002, and twelve further seeds gave 0.00004, so it was not pursued. Both releases miss the hub model's limit of 0.003 on these seeds, which the first three had met.
+
 ## The chaos scenario's import was worse
 
 It was trained on a third of drifted rows, so that its log loss passed before and after the drift. After the drift its interference actions

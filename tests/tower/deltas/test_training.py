@@ -13,12 +13,14 @@ from cellcascade.delta.content import validate_delta
 from cellcascade.delta.patch import apply_patch
 from cellcascade.delta.sample import decode_sample
 from cellcascade.errors import InputError
+from cellcascade.generation.provenance import Provenance
 from cellcascade.model.format.rows import allocate_rows, decode_rows, select_rows
 from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector
 from cellcascade.model.spec import Gate
 from cellcascade.model.training.scores import summarize_scores
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
+from cellcascade.tower.deltas import training
 from cellcascade.tower.deltas.reservoir import OutcomeReservoir
 from cellcascade.tower.deltas.tower_model import TowerModel
 from cellcascade.tower.deltas.training import TowerTrainer
@@ -30,7 +32,9 @@ def activate_model(trainer, model, number, lineage):
     gates = [Gate(head.decision_type, 0.1, 1.0, 1.0) for head in model.spec.heads]
     with np.errstate(all="ignore"):
         served_model = TowerModel(number, 8, gates, model)
-    trainer.set_generation(SimpleNamespace(number=number, lineage=lineage), model, served_model)
+    trainer.set_generation(
+        SimpleNamespace(number=number, lineage=lineage, provenance=Provenance()), model, served_model
+    )
 
 
 @contextlib.asynccontextmanager
@@ -39,7 +43,7 @@ async def run_trainer():
     results = asyncio.Queue()
     fleet = SimpleNamespace(learning=LearningSettings(delta_period_s=0.01, training_cpu_share=0.5))
     context = NodeContext("tower-1", fleet, None, EventLog("tower-1", results.put_nowait), Random(0))
-    trainer = TowerTrainer(context, results.put)
+    trainer = TowerTrainer(context, lambda content, fleet_token: results.put(content))
     activate_model(trainer, get_trained_pair().tower, number=5, lineage=1)
     async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
         task = tasks.create_task(trainer.run())
@@ -75,6 +79,26 @@ async def test_too_few_outcomes_carry_over_to_the_next_period_and_generation():
         trainer.add_outcomes(draw_rows(10))
         content = await results.get()
     assert (content.base_generation, content.row_count + len(decode_sample(content.sample).rows)) == (6, 20)
+
+
+async def test_taken_outcomes_include_those_in_training_and_yield_no_delta(monkeypatch):
+    has_started, may_finish, run_long_job = asyncio.Event(), asyncio.Event(), training.run_long_job
+
+    async def run_delayed_job(*arguments):
+        has_started.set()
+        await may_finish.wait()
+        return await run_long_job(*arguments)
+
+    monkeypatch.setattr(training, "run_long_job", run_delayed_job)
+    async with run_trainer() as (trainer, results):
+        trainer.add_outcomes(draw_rows(200))
+        await has_started.wait()
+        trainer.add_outcomes(draw_rows(5))
+        assert len(trainer.take_outcomes()) == 205
+        trainer.add_outcomes(draw_rows(132))
+        may_finish.set()
+        assert (await results.get()).row_count == 100
+        assert trainer.take_outcomes() is None
 
 
 async def test_import_discards_the_outcomes_of_the_previous_lineage():

@@ -12,7 +12,8 @@ from cellcascade.config.fleet import CoreNode, Role
 from cellcascade.config.links import MIN_IP_PACKET_BYTES, LinkSettings
 from cellcascade.generation.transfer import PeerSource
 from cellcascade.link.budget.http_budget import compute_chunk_bytes, compute_share_mbps, estimate_wire_bytes
-from cellcascade.link.http import retransmissions
+from cellcascade.link.http import channel, retransmissions
+from cellcascade.link.http import server as server_module
 from cellcascade.link.http import transport as transport_module
 from cellcascade.link.http.protocol import MAX_BODY_BYTES
 from cellcascade.link.http.server import HttpServer
@@ -23,6 +24,7 @@ from cellcascade.link.rpc import RejectedError, RetryLaterError, UnreachableErro
 from cellcascade.link.sockets import bind_socket
 from tests.link.network import BULK_ECHO, ECHO, OPERATOR_ECHO, EchoRequest, EchoResponse, skip_without_ipv6
 from tests.telemetry.support import find_free_port
+from tests.waiting import wait_until
 
 
 async def start_server(network, node_id="core"):
@@ -223,3 +225,73 @@ async def test_relayed_chunk_fits_the_budget_between_the_sites(network):
     network.update_fleet(links=(links := LinkSettings(hub_core_budget_mbps=500.0, core_core_budget_mbps=20.0)))
     relay = RelayTransport(await create_transport(network), "core", links)
     assert relay.chunk_bytes == compute_chunk_bytes(compute_share_mbps(network.fleet, "core"))
+
+
+async def test_concurrent_and_abandoned_calls_to_a_site_share_one_connection(network, monkeypatch):
+    monkeypatch.setattr(transport_module, "BUSY_SITE_EXTENSION_S", 0)
+    await start_server(network)
+    transport = await create_transport(network)
+    for _ in range(3):
+        requests = [EchoRequest(bytes([index]), index, delay_s=0.1 - index / 100) for index in range(8)]
+        responses = await asyncio.gather(*(transport.call_method("core", ECHO, item, 20) for item in requests))
+        assert [len(response.data) for response in responses] == list(range(8))
+        with pytest.raises(UnreachableError):
+            await transport.call_method("core", ECHO, EchoRequest(delay_s=0.3), 0.05)
+    assert transport._connector.connection_count == 1
+
+
+async def test_channel_is_replaced_after_a_restart_of_the_peer_or_a_long_silence(network, monkeypatch):
+    monkeypatch.setattr(transport_module, "BUSY_SITE_EXTENSION_S", 0)
+    monkeypatch.setattr(channel, "MAX_SILENCE_S", 0.01)
+    server = asyncio.create_task(HttpServer(*network.create_node("core"), network.router).run())
+    await asyncio.sleep(0.1)
+    transport = await create_transport(network)
+    await transport.call_method("core", ECHO, EchoRequest(), 20)
+    pending = asyncio.create_task(transport.call_method("core", ECHO, EchoRequest(delay_s=600), 600))
+    await asyncio.sleep(0.1)
+    server.cancel()
+    with pytest.raises(UnreachableError, match="cannot reach"):
+        await pending
+    await asyncio.wait([server])
+    await start_server(network)
+    await transport.call_method("core", ECHO, EchoRequest(), 20)
+    for _ in range(2):
+        with pytest.raises(UnreachableError):
+            await transport.call_method("core", ECHO, EchoRequest(delay_s=600), 0.05)
+    await transport.call_method("core", ECHO, EchoRequest(), 20)
+    assert transport._connector.connection_count == 3
+
+
+async def test_site_skips_a_call_that_was_abandoned_before_its_admission(network):
+    server, is_admitted = HttpServer(*network.create_node("core"), network.router), asyncio.Event()
+    queued_names = []
+
+    async def wait_for_admission(peer, name):
+        queued_names.append(name)
+        await is_admitted.wait()
+
+    server.wait_for_admission = wait_for_admission
+    await network.start_component("core", server)
+    transport = await create_transport(network)
+    abandoned = asyncio.create_task(transport.call_method("core", ECHO, EchoRequest(b"abandoned"), 20))
+    await wait_until(lambda: queued_names)
+    abandoned.cancel()
+    repeated = asyncio.create_task(transport.call_method("core", ECHO, EchoRequest(b"repeated"), 20))
+    await wait_until(lambda: len(queued_names) == 2)
+    is_admitted.set()
+    await repeated
+    assert network.handled_requests == [EchoRequest(b"repeated")]
+
+
+@pytest.mark.parametrize("has_channels", [False, True])
+@pytest.mark.parametrize(("caller_id", "peer_id"), [("a0", "core"), ("core", "a0")])
+async def test_calls_between_a_hub_and_a_site_work_with_any_response_size_and_release(
+    network, monkeypatch, caller_id, peer_id, has_channels
+):
+    if not has_channels:  # As in release 0.4.3.
+        monkeypatch.setattr(server_module, "CHANNEL_PATH", "/absent")
+    await start_server(network, peer_id)
+    transport = await create_transport(network, caller_id)
+    for size_bytes in (0, 20_000, 300_000, 0):
+        assert len((await transport.call_method(peer_id, ECHO, EchoRequest(b"x", size_bytes), 20)).data) == size_bytes
+    assert transport._connector.connection_count <= 2

@@ -1,21 +1,30 @@
 """Serves a Router over HTTP with mutual TLS, on hubs and cores."""
 
 import asyncio
+import contextlib
 import socket
+from collections.abc import Awaitable, Callable
+from functools import partial
 
+import msgspec
 from aiohttp import web
 
 from cellcascade.config.fleet import Role
+from cellcascade.errors import DECODE_ERRORS
 from cellcascade.link.call_status import CallStatus, encode_error, run_handler
 from cellcascade.link.http.protocol import (
     CALL_PATH_PREFIX,
+    CHANNEL_PATH,
     HTTP_STATUSES,
     MAX_BODY_BYTES,
+    MAX_CHANNEL_BODY_BYTES,
     MAX_OPERATOR_BODY_BYTES,
     RESPONSE_LIMIT_HEADER,
     RESPONSE_SIZE_HEADER,
     RESPONSE_TOO_LARGE_STATUS,
     RETRANSMISSIONS_HEADER,
+    ChannelRequest,
+    Response,
 )
 from cellcascade.link.http.retransmissions import RetransmissionCounter
 from cellcascade.link.identity.credentials import Credentials, PeerCertificate
@@ -26,6 +35,10 @@ from cellcascade.node.listen_host import select_listen_host
 
 IDLE_CONNECTION_TIMEOUT_S = 120.0
 SHUTDOWN_TIMEOUT_S = 0.1
+MAX_CHANNEL_CALL_COUNT = 64
+"""Further calls of a channel wait in its socket."""
+
+_decode_channel_request = msgspec.msgpack.Decoder(ChannelRequest).decode
 
 
 class HttpServer:
@@ -39,6 +52,7 @@ class HttpServer:
     async def run(self) -> None:
         application = web.Application()
         application.router.add_post(CALL_PATH_PREFIX + "{name}", self._handle_call)
+        application.router.add_get(CHANNEL_PATH, self._handle_channel)
         runner = web.AppRunner(
             application,
             access_log=None,
@@ -61,11 +75,61 @@ class HttpServer:
         """A subclass can delay the calls of `peer`. A call whose caller disconnects meanwhile is skipped."""
 
     async def _handle_call(self, request: web.Request) -> web.Response:
+        name, read_call = request.match_info["name"], partial(self._read_request, request)
+        response = await self._serve_call(request, name, read_call, lambda: False)
+        counts = {RETRANSMISSIONS_HEADER: response.retransmission_count, RESPONSE_SIZE_HEADER: response.required_bytes}
+        headers = {name: str(count) for name, count in counts.items() if count}
+        return web.Response(status=response.status, body=response.body, headers=headers)
+
+    async def _handle_channel(self, request: web.Request) -> web.StreamResponse:
+        """After a refusal, the caller posts its calls, and so learns the cause."""
+        try:
+            self._authenticate_peer(request)
+        except CallError as error:
+            raise web.HTTPForbidden from error
+        websocket = web.WebSocketResponse(
+            receive_timeout=IDLE_CONNECTION_TIMEOUT_S, compress=False, max_msg_size=2 * MAX_CHANNEL_BODY_BYTES
+        )
+        await websocket.prepare(request)
+        awaited_ids: set[int] = set()
+        slots = asyncio.Semaphore(MAX_CHANNEL_CALL_COUNT)
+
+        async def serve_call(call: ChannelRequest) -> None:
+            async def read_call(peer: Peer) -> tuple[int, bytes]:
+                return call.limit_bytes, call.body
+
+            response = await self._serve_call(request, call.name, read_call, lambda: call.call_id not in awaited_ids)
+            if call.call_id in awaited_ids:
+                awaited_ids.remove(call.call_id)
+                with contextlib.suppress(ConnectionError):
+                    await websocket.send_bytes(msgspec.msgpack.encode((call.call_id, response)))
+            slots.release()
+
+        async with asyncio.TaskGroup() as calls:
+            with contextlib.suppress(TimeoutError, *DECODE_ERRORS):
+                while (message := await websocket.receive()).type is web.WSMsgType.BINARY:
+                    call = _decode_channel_request(message.data)
+                    awaited_ids.add(call.call_id)
+                    awaited_ids.difference_update(call.abandoned_ids)
+                    await slots.acquire()
+                    calls.create_task(serve_call(call))
+            if request.transport:
+                request.transport.abort()
+        return websocket
+
+    async def _serve_call(
+        self,
+        request: web.Request,
+        name: str,
+        read_call: Callable[[Peer], Awaitable[tuple[int, bytes]]],
+        is_abandoned: Callable[[], bool],
+    ) -> Response:
+        """`read_call` returns the limit of the response's size, and the request's body."""
         try:
             peer = self._authenticate_peer(request)
-            limit_bytes, body = await self._read_request(request, peer)
-            await self.wait_for_admission(peer, name := request.match_info["name"])
-            if request.transport is None:
+            limit_bytes, body = await read_call(peer)
+            await self.wait_for_admission(peer, name)
+            if request.transport is None or is_abandoned():
                 raise RetryLaterError("the connection is closed")
             status, response = await run_handler(self._router, self._context.log, peer, name, body)
         except CallError as error:
@@ -73,12 +137,10 @@ class HttpServer:
         except AssertionError as error:
             self._violated_invariants.put_nowait(error)
             status, response = encode_error(RetryLaterError(f"{self._context.node_id} is stopping"))
-        segment_count = self._retransmissions.count_new_segments(request.transport)
-        headers = {RETRANSMISSIONS_HEADER: str(segment_count)} if segment_count else {}
+        segment_count = 0 if is_abandoned() else self._retransmissions.count_new_segments(request.transport)
         if status is CallStatus.OK and len(response) > limit_bytes:
-            headers[RESPONSE_SIZE_HEADER] = str(len(response))
-            return web.Response(status=RESPONSE_TOO_LARGE_STATUS, headers=headers)
-        return web.Response(status=HTTP_STATUSES[status], body=response, headers=headers)
+            return Response(RESPONSE_TOO_LARGE_STATUS, b"", len(response), segment_count)
+        return Response(HTTP_STATUSES[status], response, 0, segment_count)
 
     def _authenticate_peer(self, request: web.Request) -> Peer:
         """Check the certificate on each request, so that a revocation also applies to open connections."""

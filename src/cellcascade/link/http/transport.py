@@ -3,10 +3,12 @@
 import asyncio
 import io
 import socket
+import ssl
 import struct
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, Self
 
 import aiohttp
@@ -26,10 +28,13 @@ from cellcascade.link.budget.http_budget import (
 )
 from cellcascade.link.budget.tower_budget import compute_handshake_bytes
 from cellcascade.link.call_status import unwrap_result
+from cellcascade.link.http.channel import Channel
 from cellcascade.link.http.protocol import (
     CALL_PATH_PREFIX,
+    CHANNEL_PATH,
     HTTP_STATUSES,
     MAX_BODY_BYTES,
+    MAX_CHANNEL_BODY_BYTES,
     MAX_CHUNK_BYTES,
     MAX_OPERATOR_BODY_BYTES,
     MAX_UNBUDGETED_RESPONSE_BYTES,
@@ -37,6 +42,7 @@ from cellcascade.link.http.protocol import (
     RESPONSE_SIZE_HEADER,
     RESPONSE_TOO_LARGE_STATUS,
     RETRANSMISSIONS_HEADER,
+    Response,
 )
 from cellcascade.link.http.retransmissions import RetransmissionCounter
 from cellcascade.link.identity.credentials import Credentials, PeerCertificate, format_server_name
@@ -60,16 +66,6 @@ class _OperatorContext:
     fleet: Fleet
     node_id: None = None
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
-
-
-@dataclass(frozen=True)
-class _Response:
-    status: int
-    body: bytes
-    required_bytes: int
-    """The size of the response that was withheld because of the caller's limit, or zero."""
-    retransmission_count: int
-    """The segments of earlier responses that the server has sent again."""
 
 
 def _get_connected_protocol(attempt: asyncio.Task[ResponseHandler]) -> ResponseHandler | None:
@@ -105,6 +101,8 @@ class _VerifyingConnector(aiohttp.TCPConnector):
         self.connection_count = 0
         self.retransmission_counts = Counter[str | None]()
         """By server name, the segments of earlier requests that were sent again, and are not paid for yet."""
+        self.channel_transports: dict[object, asyncio.Transport] = {}
+        """By the task that opens the channel. aiohttp's WebSocket does not expose its transport."""
         self._retransmissions = RetransmissionCounter()
         self._get_fleet = get_fleet
         self._attempts: dict[ConnectionKey, asyncio.Task[ResponseHandler]] = {}
@@ -136,18 +134,23 @@ class _VerifyingConnector(aiohttp.TCPConnector):
 
     async def connect(self, req: aiohttp.ClientRequest, *arguments: Any, **keywords: Any) -> Connection:
         connection = await super().connect(req, *arguments, **keywords)
-        self.retransmission_counts[req.server_hostname] += self._retransmissions.count_new_segments(
-            connection.transport
-        )
         try:
-            fields = connection.transport and connection.transport.get_extra_info("peercert")
-            if not fields:
+            self.check_transport(req.server_hostname, connection.transport)
+        except aiohttp.ClientError:
+            connection.close()
+            raise
+        if connection.transport and req.url.path == CHANNEL_PATH:
+            self.channel_transports[asyncio.current_task()] = connection.transport
+        return connection
+
+    def check_transport(self, server_name: str | None, transport: asyncio.Transport | None) -> None:
+        self.retransmission_counts[server_name] += self._retransmissions.count_new_segments(transport)
+        try:
+            if not (fields := transport and not transport.is_closing() and transport.get_extra_info("peercert")):
                 raise RejectedError("the connection is closed")
             PeerCertificate.parse_fields(fields).check_membership(self._get_fleet())
         except RejectedError as error:
-            connection.close()
             raise aiohttp.ClientConnectionError(str(error)) from error
-        return connection
 
     def _create_socket(self, address_info: aiohttp.AddrInfoType) -> socket.socket:
         """Closing the socket discards unsent data, so an abandoned call sends nothing into a later budget window."""
@@ -155,6 +158,22 @@ class _VerifyingConnector(aiohttp.TCPConnector):
         created = socket.socket(*address_info[:3])
         created.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         return limit_segment_size(created)
+
+
+async def _open_websocket(
+    session: aiohttp.ClientSession, connector: _VerifyingConnector, peer_id: str, origin: str, context: ssl.SSLContext
+) -> tuple[aiohttp.ClientWebSocketResponse, asyncio.Transport]:
+    try:
+        async with asyncio.timeout(MAX_BUSY_SITE_WAIT_S):
+            websocket = await session.ws_connect(
+                origin + CHANNEL_PATH,
+                ssl=context,
+                server_hostname=format_server_name(peer_id),
+                max_msg_size=2 * MAX_CHANNEL_BODY_BYTES,
+            )
+        return websocket, connector.channel_transports[asyncio.current_task()]
+    finally:
+        connector.channel_transports.pop(asyncio.current_task(), None)
 
 
 class HttpTransport(Transport):
@@ -165,6 +184,7 @@ class HttpTransport(Transport):
         self._credentials = credentials
         self._session: aiohttp.ClientSession | None = None
         self._budgets: dict[str, HttpBudget] = {}
+        self._channels: dict[tuple[str, str, ssl.SSLContext], Channel] = {}
         self._site_timeouts: defaultdict[str, dict[asyncio.Timeout, float]] = defaultdict(dict)
         """By core ID, the timeouts of a hub machine's pending calls, and the time up to which they can be extended."""
         self._extension_ends_s: defaultdict[str, float] = defaultdict(float)
@@ -188,6 +208,8 @@ class HttpTransport(Transport):
         session, self._session = self._session, None
         if session is not None:
             self._connector.discard_attempts()
+            for channel in self._channels.values():
+                channel.task.cancel()
             await session.close()
 
     async def send_request(self, peer_id: str, name: str, body: bytes, priority: Priority, timeout_s: float) -> bytes:
@@ -205,7 +227,7 @@ class HttpTransport(Transport):
             raise UnreachableError(f"cannot reach {peer_id}: {reason}") from error
         url = f"https://{format_endpoint(host, port)}{CALL_PATH_PREFIX}{name}"
         if self._context.node_id is None or peer_id not in fleet.cores_by_id:
-            response = await self._post_request(peer_id, url, body, MAX_UNBUDGETED_RESPONSE_BYTES, timeout_s)
+            response = await self._send_call(peer_id, url, body, priority, MAX_UNBUDGETED_RESPONSE_BYTES, timeout_s)
         else:
             is_download = priority is Priority.SYNC and len(body) < SMALL_RESPONSE_BYTES
             limit_bytes = SMALL_RESPONSE_BYTES + is_download * self.chunk_bytes
@@ -230,7 +252,7 @@ class HttpTransport(Transport):
 
     async def _post_within_budget(
         self, peer_id: str, url: str, body: bytes, priority: Priority, limit_bytes: int, timeout_s: float
-    ) -> _Response:
+    ) -> Response:
         fleet, metrics = self._context.fleet, self._context.metrics
         settings = fleet.links
         link_id = peer_id if self._context.node_id in fleet.cores_by_id else "all cores"
@@ -251,7 +273,7 @@ class HttpTransport(Transport):
             metrics["link_bytes_total:up"] += request_bytes
             self._get_session()
             connection_count = self._connector.connection_count
-            response = await self._post_request(peer_id, url, body, limit_bytes, timeout_s)
+            response = await self._send_call(peer_id, url, body, priority, limit_bytes, timeout_s)
             received_bytes = estimate_wire_bytes(len(response.body), settings, is_ipv6)
             received_bytes += handshake_bytes * (self._connector.connection_count != connection_count)
             metrics["link_bytes_total:down"] += received_bytes
@@ -264,44 +286,79 @@ class HttpTransport(Transport):
         metrics["link_bytes_total:down"] += down_bytes
         return response
 
-    async def _post_request(self, peer_id: str, url: str, body: bytes, limit_bytes: int, timeout_s: float) -> _Response:
+    async def _send_call(
+        self, peer_id: str, url: str, body: bytes, priority: Priority, limit_bytes: int, timeout_s: float
+    ) -> Response:
         """Progress of an upload is invisible behind socket buffers, so each chunk of `body` adds 1 s to the timeout."""
         loop, fleet = asyncio.get_running_loop(), self._context.fleet
         deadline_s = loop.time() + timeout_s + len(body) / self.chunk_bytes
         timeout = asyncio.timeout_at(max(deadline_s, self._extension_ends_s[peer_id]))
         if is_extensible := peer_id in fleet.cores_by_id and self._context.node_id in fleet.machines_by_id:
             self._site_timeouts[peer_id][timeout] = deadline_s + MAX_BUSY_SITE_WAIT_S
+
+        def handle_progress() -> None:
+            if not timeout.expired():
+                timeout.reschedule(max(loop.time() + timeout_s, self._extension_ends_s[peer_id]))
+
         try:
-            async with (
-                timeout,
-                self._get_session().post(
-                    url,
-                    data=io.BytesIO(body) if len(body) > MAX_CHUNK_BYTES else body,
-                    headers={RESPONSE_LIMIT_HEADER: str(limit_bytes)},
-                    ssl=self._credentials.get_client_context(),
-                    server_hostname=format_server_name(peer_id),
-                    allow_redirects=False,
-                ) as response,
-            ):
-                if response.content_length is None or response.content_length > limit_bytes:
-                    raise RejectedError(f"{url} returned more than the limit of {limit_bytes} bytes")
-                parts = []
-                async for part in response.content.iter_any():
-                    parts.append(part)
-                    if not timeout.expired():
-                        timeout.reschedule(max(loop.time() + timeout_s, self._extension_ends_s[peer_id]))
+            async with timeout:
+                response = await self._try_channel(peer_id, url, body, priority, limit_bytes)
+                response = response or await self._post_request(peer_id, url, body, limit_bytes, handle_progress)
                 if is_extensible:
                     self._extend_timeouts(peer_id)
-                is_withheld = response.status == RESPONSE_TOO_LARGE_STATUS
-                required_bytes = int(response.headers.get(RESPONSE_SIZE_HEADER, 0)) if is_withheld else 0
-                retransmission_count = int(response.headers.get(RETRANSMISSIONS_HEADER, 0))
-                return _Response(response.status, b"".join(parts), required_bytes, retransmission_count)
+            return response
         except TimeoutError as error:
             raise UnreachableError(f"{peer_id} did not respond to {url} after {timeout_s} s") from error
         except (aiohttp.ClientError, OSError, ValueError) as error:
             raise UnreachableError(f"cannot reach {peer_id}: {error}") from error
         finally:
             self._site_timeouts[peer_id].pop(timeout, None)
+
+    async def _try_channel(
+        self, peer_id: str, url: str, body: bytes, priority: Priority, limit_bytes: int
+    ) -> Response | None:
+        """Return None if the call must be posted. Only the small calls between hubs and the core use channels."""
+        fleet, node_id = self._context.fleet, self._context.node_id
+        if node_id is None or (node_id in fleet.cores_by_id) == (peer_id in fleet.cores_by_id):
+            return None
+        is_large_download = node_id not in fleet.cores_by_id and limit_bytes > MAX_CHANNEL_BODY_BYTES
+        if priority is Priority.SYNC or len(body) > MAX_CHANNEL_BODY_BYTES or is_large_download:
+            return None
+        origin, _, name = url.partition(CALL_PATH_PREFIX)
+        key = peer_id, origin, self._credentials.get_client_context()
+        if key not in self._channels or self._channels[key].is_closed():
+            session = self._get_session()
+            check_transport = partial(self._connector.check_transport, format_server_name(peer_id))
+            self._channels[key] = Channel(partial(_open_websocket, session, self._connector, *key), check_transport)
+            self._channels[key].task.add_done_callback(lambda _: self._delete_closed_channel(key))
+        response = await self._channels[key].send_call(name, body, min(limit_bytes, MAX_CHANNEL_BODY_BYTES))
+        return None if response and 0 < response.required_bytes <= limit_bytes else response
+
+    def _delete_closed_channel(self, key: tuple[str, str, ssl.SSLContext]) -> None:
+        if key in self._channels and self._channels[key].task.done():
+            del self._channels[key]
+
+    async def _post_request(
+        self, peer_id: str, url: str, body: bytes, limit_bytes: int, handle_progress: Callable[[], None]
+    ) -> Response:
+        async with self._get_session().post(
+            url,
+            data=io.BytesIO(body) if len(body) > MAX_CHUNK_BYTES else body,
+            headers={RESPONSE_LIMIT_HEADER: str(limit_bytes)},
+            ssl=self._credentials.get_client_context(),
+            server_hostname=format_server_name(peer_id),
+            allow_redirects=False,
+        ) as response:
+            if response.content_length is None or response.content_length > limit_bytes:
+                raise RejectedError(f"{url} returned more than the limit of {limit_bytes} bytes")
+            parts = []
+            async for part in response.content.iter_any():
+                parts.append(part)
+                handle_progress()
+            is_withheld = response.status == RESPONSE_TOO_LARGE_STATUS
+            required_bytes = int(response.headers.get(RESPONSE_SIZE_HEADER, 0)) if is_withheld else 0
+            retransmission_count = int(response.headers.get(RETRANSMISSIONS_HEADER, 0))
+            return Response(response.status, b"".join(parts), required_bytes, retransmission_count)
 
     def _extend_timeouts(self, peer_id: str) -> None:
         """A site that answers other calls is only busy. A timeout would close the connection, and cost a handshake."""

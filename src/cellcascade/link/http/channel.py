@@ -43,9 +43,11 @@ class Channel:
         self.task = asyncio.create_task(self._run(connect))
 
     def is_closed(self) -> bool:
-        return self.task.done() or bool(
-            self.task.cancelling() or (self._connection and self._connection[1].is_closing())
-        )
+        if self.task.done() or self.task.cancelling():
+            return True
+        if self._connection:
+            return self._connection[1].is_closing()
+        return self._handshake_ended.is_set() and self._error is not None
 
     async def send_call(self, name: str, body: bytes, limit_bytes: int) -> Response | None:
         """Return None without sending anything if the peer refuses channels, as release 0.4.3 does."""
@@ -92,13 +94,14 @@ class Channel:
         except (aiohttp.ClientError, OSError, *DECODE_ERRORS) as error:
             self._error = error
         finally:
-            if self._connection:
-                self._connection[1].abort()
-            self._connection = None
+            connection, self._connection = self._connection, None
             self._handshake_ended.set()
             for future in self._pending.values():
                 if not future.done():
                     future.set_result(None)
+            if connection:
+                connection[1].abort()  # So that the next line does not wait for the peer.
+                await connection[0].close()
 
     async def _read_responses(self, websocket: aiohttp.ClientWebSocketResponse) -> None:
         while True:

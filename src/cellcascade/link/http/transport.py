@@ -208,8 +208,10 @@ class HttpTransport(Transport):
         session, self._session = self._session, None
         if session is not None:
             self._connector.discard_attempts()
-            for channel in self._channels.values():
-                channel.task.cancel()
+            tasks = [channel.task for channel in self._channels.values()]
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
             await session.close()
 
     async def send_request(self, peer_id: str, name: str, body: bytes, priority: Priority, timeout_s: float) -> bytes:

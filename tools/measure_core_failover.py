@@ -3,7 +3,7 @@
 Each hub machine runs the production generation sync, delta service and telemetry, and calls the core over mutual TLS
 within its link budget. Its disk and its LAN are in memory. Towers are replaced by their reports and their deltas.
 An operator runs `cellcascade status`, and reads the metrics and the dashboard, every 10 s. In the phase
-`commands`, the operator also rolls back, and then publishes a tower model of 4 MB.
+`commands`, the operator also publishes a tower model of 4 MB, and then rolls it back.
 """
 
 import argparse
@@ -76,7 +76,8 @@ PHASE_DURATIONS_S = {"start": 25, "before": 30, "outage": 40, "after": 20, "comm
 HUB_LOG_NAME = "hubs.log"
 HTTP_PORT = 6400
 POLL_INTERVAL_S = 10
-COMMAND_TIMEOUT_S = 40
+COMMANDS_TIMEOUT_S = 90
+ROLLBACK_DELAY_S = 8
 WORKLOAD = RadioSimulator(64)
 SAMPLE_ROW_COUNT = 32
 SAMPLE_POOL = WORKLOAD.draw_evaluation_rows(20_000, 1)
@@ -238,30 +239,32 @@ def list_site_events(core: CoreProcesses, name: str) -> list[dict[str, Any]]:
 
 
 async def time_commands(core: CoreProcesses, pair: ModelPair) -> dict[str, object]:
-    """Return the seconds from each command to its steps. A command that fails has no figures."""
+    """Return the seconds that each step has taken, up to the first error."""
     times: dict[str, object] = {}
-    async with connect_core(core.fleet, core.load_credentials()) as client:
-        with contextlib.suppress(CallError, InputError, TimeoutError):
-            async with asyncio.timeout(COMMAND_TIMEOUT_S):
-                release = (await client.get_status()).release
-                start_s = time.time()
-                number = await client.roll_back(release and release.released)
-                times["rollback_confirmed_s"] = round(time.time() - start_s, 2)
-                commits = list_site_events(core, "generation_committed")
-                commit_s = next(event["time"] for event in commits if event["generation"] == number)
-                times["rollback_committed_s"] = round(commit_s - start_s, 2)
-                arrivals: dict[str, float] = {}
-                while len(arrivals) < len(core.fleet.machines_by_id):
-                    await asyncio.sleep(1)
-                    events = (event for event in reversed(read_hub_events(core)) if event["event"] == "head_learned")
-                    arrivals = {event["node"]: event["time"] for event in events if event["generation"] >= number}
-                times["rollback_commit_to_last_hub_s"] = round(max(arrivals.values()) - commit_s, 2)
-        with contextlib.suppress(CallError, InputError, TimeoutError):
-            async with asyncio.timeout(COMMAND_TIMEOUT_S):
-                start_s = time.time()
-                await client.publish_models(pair, skip_validation=True, skip_canary=True)
-                times["publish_s"] = round(time.time() - start_s, 2)
+    try:
+        async with asyncio.timeout(COMMANDS_TIMEOUT_S), connect_core(core.fleet, core.load_credentials()) as client:
+            release, start_s = (await client.get_status()).release, time.time()
+            number = await client.publish_models(pair, skip_validation=True, skip_canary=True)
+            times["publish_confirmed_s"] = round(time.time() - start_s, 2)
+            times["publish_committed_s"] = round(find_commit_time_s(core, number) - start_s, 2)
+            await asyncio.sleep(ROLLBACK_DELAY_S)
+            start_s = time.time()
+            number = await client.roll_back(release and release.released)
+            times["rollback_confirmed_s"] = round(time.time() - start_s, 2)
+            times["rollback_committed_s"] = round(find_commit_time_s(core, number) - start_s, 2)
+            arrivals: dict[str, float] = {}
+            while len(arrivals) < len(core.fleet.machines_by_id):
+                await asyncio.sleep(1)
+                events = (event for event in reversed(read_hub_events(core)) if event["event"] == "head_learned")
+                arrivals = {event["node"]: event["time"] for event in events if event["generation"] >= number}
+            times["rollback_at_last_hub_s"] = round(max(arrivals.values()) - start_s, 2)
+    except (CallError, InputError, TimeoutError) as error:
+        times["command_error"] = repr(error)
     return times
+
+
+def find_commit_time_s(core: CoreProcesses, number: int) -> float:
+    return next(item["time"] for item in list_site_events(core, "generation_committed") if item["generation"] == number)
 
 
 def list_fold_times(core: CoreProcesses, start_s: float) -> list[float]:

@@ -6,6 +6,7 @@ from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Container, Mapping
 
 from cellcascade.config.fleet import Hub
+from cellcascade.generation.waiting import consume_event
 from cellcascade.link.rpc import Empty, Peer, Router
 from cellcascade.model.training.scores import Scores, merge_scores
 from cellcascade.node.context import NodeContext
@@ -60,20 +61,20 @@ class FleetStatus:
 
     async def run(self) -> None:
         """Refresh the hubs of a large fleet in turn. A slow or busy site takes longer, so that its figures age."""
-        loop = asyncio.get_running_loop()
+        loop, fleet_changed = asyncio.get_running_loop(), self._context.create_fleet_event()
         while True:
+            while not self._is_large():
+                await consume_event(fleet_changed)
             fleet, step_s = self._context.fleet, 0.0
-            if not self._is_large():
-                await asyncio.sleep(DISCONNECT_INTERVAL_COUNT * fleet.telemetry.report_interval_s)
-                continue
             pass_s = max(len(fleet.towers) / REFRESHED_TOWERS_PER_S, fleet.telemetry.report_interval_s)
             for hub in fleet.hubs:
-                await asyncio.sleep(max(pass_s / len(fleet.hubs), step_s / MAX_REFRESH_TIME_SHARE))
-                if self._context.fleet is fleet:
-                    start_s = loop.time()
-                    self._refresh_result(hub)
-                    await asyncio.sleep(0)  # So that `step_s` includes the other work of one loop iteration.
-                    step_s = min(loop.time() - start_s, MAX_ON_DEMAND_S)
+                await consume_event(fleet_changed, max(pass_s / len(fleet.hubs), step_s / MAX_REFRESH_TIME_SHARE))
+                if self._context.fleet is not fleet:
+                    break
+                start_s = loop.time()
+                self._refresh_result(hub)
+                await asyncio.sleep(0)  # So that `step_s` includes the other work of one loop iteration.
+                step_s = min(loop.time() - start_s, MAX_ON_DEMAND_S)
 
     def count_connected_towers(self) -> int:
         connected, fleet = self.get_connected_nodes(), self._context.fleet

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -66,6 +67,7 @@ class Importer:
         self._releaser = releaser
         self._job: _Job | None = None
         self._refused_id: str | None = None
+        self._size_check_lock, self._checked_inputs = threading.Lock(), tuple[object, ...]()
         self._action_changes: dict[str, ActionChanges | None] = {}
         """By request ID, of the last validated import."""
         self._is_waiting = False
@@ -137,7 +139,10 @@ class Importer:
             tower, hub = (decode_spec(self._replica.blobs.local.read_blob(ref)) for ref in refs)
         except MissingBlobError:
             return refs
-        check_model_sizes(self._context.fleet, tower, hub)
+        with self._size_check_lock:  # The check visits every tower, so it may outlast the call that a client repeats.
+            if (inputs := (self._context.fleet, *refs)) != self._checked_inputs:
+                check_model_sizes(self._context.fleet, tower, hub)
+                self._checked_inputs = inputs
         return refs + tower.list_blobs() + hub.list_blobs()
 
     async def _import_pair(self, request: PublishRequest, operator_id: str) -> None:

@@ -16,7 +16,7 @@ from cellcascade.core.http_server import MAX_HUB_CALLS_PER_ITERATION, CoreHttpSe
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.replica import Replica
 from cellcascade.generation.messages import POLL_CORE
-from cellcascade.generation.operator_messages import GET_STATUS, CoreStatus
+from cellcascade.generation.operator_messages import GET_STATUS, ROLL_BACK, CoreStatus
 from cellcascade.generation.registry_messages import READ_REGISTRY, RegistryStatus
 from cellcascade.hub.generations.registry_client import RegistryClient
 from cellcascade.hub.generations.state import HubGenerationState
@@ -107,6 +107,23 @@ async def test_poll_does_not_queue_behind_reports(core):
     await asyncio.create_task(server.wait_for_admission(peer, POLL_CORE.name))
     assert sum(report.done() for report in reports) <= 2 * MAX_HUB_CALLS_PER_ITERATION
     await asyncio.gather(*reports)
+
+
+def test_repeated_rollback_calls_pause_reports_only_part_of_the_time_and_never_pause_polls():
+    async def list_waits():
+        context = NodeContext("core-a", build_fleet(100, 1), VirtualDisk(), mock.Mock())
+        server, loop = CoreHttpServer(context, mock.Mock(), Router()), asyncio.get_running_loop()
+        waits_s = {POLL_CORE.name: [], REPORT_HUB.name: []}
+        for _ in range(10):
+            await server.wait_for_admission(Peer("admin", Role.OPERATOR), ROLL_BACK.name)
+            for name, times_s in waits_s.items():
+                start_s = loop.time()
+                await server.wait_for_admission(Peer("hub-0-a", Role.HUB), name)
+                times_s.append(round(loop.time() - start_s))
+            await asyncio.sleep(0.9)
+        assert list(waits_s.values()) == [[0] * 10, [2, 0, 0, 0, 0] * 2]
+
+    VirtualLoop(0).run_coroutine(list_waits())
 
 
 @run_on_core()

@@ -1,6 +1,7 @@
 """A site under the calls of a large fleet. The tests count loop iterations, which does not depend on CPU speed."""
 
 import asyncio
+import contextlib
 import subprocess
 import sys
 from collections import Counter
@@ -14,7 +15,7 @@ from cellcascade.admin.core_client import CALL_TIMEOUT_S, CoreClient
 from cellcascade.config.fleet import Role
 from cellcascade.core.http_server import MAX_HUB_CALLS_PER_ITERATION, CoreHttpServer
 from cellcascade.core.store.interface import Record
-from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.replica import ConflictError, Replica
 from cellcascade.generation.messages import POLL_CORE
 from cellcascade.generation.operator_messages import GET_STATUS, ROLL_BACK, CoreStatus
 from cellcascade.generation.registry_messages import READ_REGISTRY, RegistryStatus
@@ -132,6 +133,28 @@ async def test_publish_succeeds_on_sites_that_need_longer_than_a_call_timeout(co
         core.nodes[site_id].router.add_guard(GET_STATUS, lambda: asyncio.sleep(1.5 * CALL_TIMEOUT_S))
 
     assert await core.client.publish_models(build_pair(1), skip_canary=True) == 2
+
+
+@run_on_core()
+async def test_slow_rollback_is_not_overtaken_by_other_commits_of_its_site(core):
+    await core.client.publish_models(build_pair(1), skip_canary=True)
+    replica = core.services[await core.get_leader_id()].replica
+    read_samples = replica.read_samples
+
+    async def read_slowly(base):
+        await asyncio.sleep(1)
+        return await read_samples(base)
+
+    async def commit_repeatedly():
+        while True:
+            await asyncio.sleep(0.3)
+            with contextlib.suppress(ConflictError):
+                await replica.commit_state(replica.snapshot, replica.snapshot.state)
+
+    replica.read_samples = read_slowly
+    core.nodes[await core.get_leader_id()].process.spawn_task(commit_repeatedly())
+    async with asyncio.timeout(10):
+        assert await core.client.roll_back(1) == 3
 
 
 def test_slow_registry_read_is_neither_repeated_on_other_routes_nor_cancelled():

@@ -131,7 +131,8 @@ class OperatorService:
         async with self._rollback_lock:
             start_s = loop.time()
             try:
-                return await self._commit_rollback(peer, request)
+                with self._replica.prioritize_task():
+                    return await self._commit_rollback(peer, request)
             except (CallError, InputError) as error:
                 is_slow = loop.time() - start_s > SLOW_FAILURE_S
                 if is_slow and self._leadership.can_commit() and not isinstance(error, ConflictError):

@@ -1,10 +1,11 @@
 """One core node's view of the committed state, and the only path that changes that state."""
 
 import asyncio
+import contextlib
 import copy
 import dataclasses
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -46,6 +47,7 @@ from cellcascade.storage.watermarked_file import Freshness
 
 RECENT_MANIFEST_COUNT = 256
 LOST_VALIDATION_ROWS = "the trusted validation set is damaged or lost; run `cellcascade restore` or `validation set`"
+MAX_PRIORITY_S = 5.0
 MIN_READ_INTERVAL_S = 0.1
 """Bounds the rate of quorum reads, which cost CPU time on all three nodes, for any number of polling hubs."""
 
@@ -118,6 +120,8 @@ class Replica:
         self._store = store
         self._keyring, self._followed_keyring = keyring, copy.copy(keyring)
         self._pending_read: asyncio.Event | None = None
+        self._priority: tuple[object, float] | None = None
+        """The task whose commit goes first, and until when."""
         self._started_read_count = 0
         self._next_read_s = 0.0
         self._finished_read: tuple[int, Exception | None] = (0, None)
@@ -184,8 +188,21 @@ class Replica:
                 raise
             raise InputError(LOST_VALIDATION_ROWS) from error
 
+    @contextlib.contextmanager
+    def prioritize_task(self) -> Iterator[None]:
+        """Delay this site's other commits during the block, because each would make the current task start again."""
+        self._priority = asyncio.current_task(), asyncio.get_running_loop().time() + MAX_PRIORITY_S
+        try:
+            yield
+        finally:
+            self._priority = None
+            self.snapshot_changed.notify_waiters()
+
     async def commit_state(self, base: Snapshot, state: CoreState) -> None:
         """Replace `base` with `state`, whose blobs are already replicated, or raise ConflictError."""
+        if (priority := self._priority) and priority[0] is not asyncio.current_task():
+            timeout_s = priority[1] - asyncio.get_running_loop().time()
+            await self.snapshot_changed.wait_until(lambda: self._priority is not priority, timeout_s)
         self.check_format()
         for number in base.expired_tips:  # Logged first, because the process may end just after the commit.
             self._context.log.emit_event("branch_expired", generation=number, kept=state.release.branch_tips)

@@ -53,8 +53,8 @@ from cellcascade.storage.file_disk import FileDisk
 
 DEFAULT_TIMEOUT_S = 30.0
 CALL_TIMEOUT_S = 3.0
-PROBE_TIMEOUTS_S = (CALL_TIMEOUT_S, CALL_TIMEOUT_S, 2 * CALL_TIMEOUT_S, 4 * CALL_TIMEOUT_S)
-"""Of `publish`, by the failed probes of a site. The first detect a dead site quickly, and the last suit a slow one."""
+PROBE_TIMEOUTS_S = (*[CALL_TIMEOUT_S] * 4, 2 * CALL_TIMEOUT_S, 4 * CALL_TIMEOUT_S)
+"""Of `publish`, by the failed probes of a site. The first cover a failover quickly, and the last suit a slow site."""
 COPY_TIMEOUT_S = 1800.0
 """Covers the copy of a generation or a validation set to a second core node, or of a rollback's weights to a hub."""
 DOWNLOAD_STALL_TIMEOUT_S = 300.0

@@ -72,7 +72,7 @@ from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.telemetry.messages import COUNTER_NAMES, LINK_COUNTERS, NodeReport
 from cellcascade.telemetry.reporting import HubTelemetry
 
-PHASE_DURATIONS_S = {"start": 25, "before": 30, "outage": 40, "after": 20, "commands": 30}
+PHASE_DURATIONS_S = {"before": 30, "outage": 40, "after": 20, "commands": 30}
 HUB_LOG_NAME = "hubs.log"
 HTTP_PORT = 6400
 POLL_INTERVAL_S = 10
@@ -326,10 +326,10 @@ def monitor_site(core: CoreProcesses, site_id: str, duration_s: int) -> dict[str
     return {name: [future.result() for future in group] for name, group in futures.items()}
 
 
-def measure_phases(core: CoreProcesses, phases: list[str], published: ModelPair) -> list[dict[str, Any]]:
+def measure_phases(core: CoreProcesses, phases: dict[str, int], published: ModelPair) -> list[dict[str, Any]]:
     """Return one row per phase, for the site that leads at its start, or survives it."""
     rows = []
-    for phase in phases:
+    for phase, duration_s in phases.items():
         leader_id = list_site_events(core, "leadership_acquired")[-1]["node"]
         for site_id in core.fleet.site_ids:
             core.signal_node(site_id, signal.SIGSTOP if (phase, site_id) == ("outage", leader_id) else signal.SIGCONT)
@@ -337,7 +337,7 @@ def measure_phases(core: CoreProcesses, phases: list[str], published: ModelPair)
             (leader_id,) = set(core.fleet.site_ids) - {leader_id}
         start_totals, start_s = read_totals(core, leader_id), time.time()
         with ThreadPoolExecutor(1) as executor:
-            monitoring = executor.submit(monitor_site, core, leader_id, PHASE_DURATIONS_S[phase])
+            monitoring = executor.submit(monitor_site, core, leader_id, duration_s)
             command_times = asyncio.run(time_commands(core, published)) if phase == "commands" else {}
         totals, elapsed_s = read_totals(core, leader_id), time.time() - start_s
         totals.subtract(start_totals)
@@ -380,8 +380,10 @@ def measure_failover(
     site_cpu_count: int,
     competitor_count: int,
     skip_outage: bool,
+    start_s: int,
 ) -> list[dict[str, Any]]:
-    phases = [phase for phase in PHASE_DURATIONS_S if not (skip_outage and phase in ("outage", "after"))]
+    durations_s = {"start": start_s, **PHASE_DURATIONS_S}
+    phases = {key: value for key, value in durations_s.items() if not (skip_outage and key in ("outage", "after"))}
     rows = WORKLOAD.draw_training_rows(1000, seed=0)
     pair = train_model_pair(rows, WORKLOAD.heads, WORKLOAD.tower_feature_count, step_count=0)
     published = train_model_pair(
@@ -424,6 +426,7 @@ if __name__ == "__main__":
     parser.add_argument("--process-count", type=int, default=5, help="processes that share the hub machines")
     parser.add_argument("--site-cpu-count", type=int, default=1, help="with several, threads contend for the GIL")
     parser.add_argument("--competitor-count", type=int, default=0, help="busy processes on each site's CPUs")
+    parser.add_argument("--start-s", type=int, default=25, help="the first phase, in which all hubs start with no data")
     parser.add_argument("--skip-outage", action="store_true", help="omit the phases `outage` and `after`")
     parser.add_argument("--json", action="store_true", help="print one JSON object")
     options = vars(parser.parse_args())

@@ -1,6 +1,7 @@
 """A site under the calls of a large fleet. The tests count loop iterations, which does not depend on CPU speed."""
 
 import asyncio
+import contextlib
 import subprocess
 import sys
 from collections import Counter
@@ -14,9 +15,9 @@ from cellcascade.admin.core_client import CALL_TIMEOUT_S, CoreClient
 from cellcascade.config.fleet import Role
 from cellcascade.core.http_server import MAX_HUB_CALLS_PER_ITERATION, CoreHttpServer
 from cellcascade.core.store.interface import Record
-from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.replica import ConflictError, Replica
 from cellcascade.generation.messages import POLL_CORE
-from cellcascade.generation.operator_messages import GET_STATUS, CoreStatus
+from cellcascade.generation.operator_messages import GET_STATUS, ROLL_BACK, CoreStatus
 from cellcascade.generation.registry_messages import READ_REGISTRY, RegistryStatus
 from cellcascade.hub.generations.registry_client import RegistryClient
 from cellcascade.hub.generations.state import HubGenerationState
@@ -109,12 +110,51 @@ async def test_poll_does_not_queue_behind_reports(core):
     await asyncio.gather(*reports)
 
 
+def test_repeated_rollback_calls_pause_reports_only_part_of_the_time_and_never_pause_polls():
+    async def list_waits():
+        context = NodeContext("core-a", build_fleet(100, 1), VirtualDisk(), mock.Mock())
+        server, loop = CoreHttpServer(context, mock.Mock(), Router()), asyncio.get_running_loop()
+        waits_s = {POLL_CORE.name: [], REPORT_HUB.name: []}
+        for _ in range(10):
+            await server.wait_for_admission(Peer("admin", Role.OPERATOR), ROLL_BACK.name)
+            for name, times_s in waits_s.items():
+                start_s = loop.time()
+                await server.wait_for_admission(Peer("hub-0-a", Role.HUB), name)
+                times_s.append(round(loop.time() - start_s))
+            await asyncio.sleep(0.9)
+        assert list(waits_s.values()) == [[0] * 10, [2, 0, 0, 0, 0] * 2]
+
+    VirtualLoop(0).run_coroutine(list_waits())
+
+
 @run_on_core()
 async def test_publish_succeeds_on_sites_that_need_longer_than_a_call_timeout(core):
     for site_id in SITE_IDS:
         core.nodes[site_id].router.add_guard(GET_STATUS, lambda: asyncio.sleep(1.5 * CALL_TIMEOUT_S))
 
     assert await core.client.publish_models(build_pair(1), skip_canary=True) == 2
+
+
+@run_on_core()
+async def test_slow_rollback_is_not_overtaken_by_other_commits_of_its_site(core):
+    await core.client.publish_models(build_pair(1), skip_canary=True)
+    replica = core.services[await core.get_leader_id()].replica
+    read_samples = replica.read_samples
+
+    async def read_slowly(base):
+        await asyncio.sleep(1)
+        return await read_samples(base)
+
+    async def commit_repeatedly():
+        while True:
+            await asyncio.sleep(0.3)
+            with contextlib.suppress(ConflictError):
+                await replica.commit_state(replica.snapshot, replica.snapshot.state)
+
+    replica.read_samples = read_slowly
+    core.nodes[await core.get_leader_id()].process.spawn_task(commit_repeatedly())
+    async with asyncio.timeout(10):
+        assert await core.client.roll_back(1) == 3
 
 
 def test_slow_registry_read_is_neither_repeated_on_other_routes_nor_cancelled():

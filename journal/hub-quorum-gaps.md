@@ -73,6 +73,10 @@ A running core must recover if a returning hub has the higher promise of a dead 
 | The other core has committed a release | The older core fences it again while it downloads |
 | The promise names the newest committed epoch that its recovery has read | **Chosen.** It replaces the backoff between recoveries |
 
+That first stopped a single core in a `chaos` run. One site was paused and the other rebooted, so two nodes began a recovery and fenced the hubs.
+The third returned before their commit, two checkpoints proved the state current again, and the core met its own promise. A promise now names
+the core's own epoch only once all three nodes have offered their checkpoints. Storing the promise on the core's disks would not do: the node that made it can lose its disk.
+
 An idle core calls no machine, so at first it kept confirming its old release to the hubs that polled it. A poll now carries the register's release
 if that has a later epoch. If the successor has recovered twice unseen, the older core fences it once, and the successor stops instead.
 

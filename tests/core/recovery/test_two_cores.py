@@ -1,17 +1,19 @@
 """A second core starts from a copy of the first one's disk, or from an empty disk, while the first still runs."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from cellcascade.admin.core_client import CoreClient
+from cellcascade.core.recovery.hub_recovery import HubRecovery
 from cellcascade.generation.epochs import BLOCK_SIZE
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.network import VirtualNode
-from cellcascade.link.rpc import CallError
+from cellcascade.link.rpc import CallError, RetryLaterError
 from tests.core.recovery.support import OTHER_MACHINE_IDS, TWO_HUBS, copy_disks, disconnect_machines, restore_disks
-from tests.core.support import MACHINE_IDS
+from tests.core.support import CORE_IDS, MACHINE_IDS, wait_until
 from tests.core.virtual_core import run_idle_node, run_on_core
 
 
@@ -79,3 +81,24 @@ async def test_promise_of_an_earlier_core_on_an_excluded_hub_stops_no_core(core)
 
     await core.client.set_pinned(1, True)
     assert (await core.get_release()).paused
+
+
+@pytest.mark.parametrize("rebooted_id", ["west", "witness"])
+@run_on_core(run_simulated_hub)
+async def test_core_does_not_take_its_own_abandoned_recovery_for_another_core(core, monkeypatch, rebooted_id):
+    """Two nodes fence the hubs. The third returns before their commit, and proves that the state is current."""
+    await asyncio.sleep(5)
+    recover_state = mock.AsyncMock(side_effect=RetryLaterError("the download is slow"))
+    monkeypatch.setattr(HubRecovery, "recover_state", recover_state)
+    core.nodes["east"].process.kill()
+    core.nodes[rebooted_id].power_off()
+    core.nodes[rebooted_id].restart()
+    await wait_until(lambda: recover_state.called)
+
+    core.nodes["east"].restart()
+    await wait_until(lambda: core.get_snapshot().is_current)
+    monkeypatch.undo()
+
+    await asyncio.sleep(30)
+    await core.client.set_paused(True)
+    assert not any("core_replaced" in core.nodes[core_id].context.conditions for core_id in CORE_IDS)

@@ -157,7 +157,7 @@ def has_any_hub(hub_ids, present_ids):
 
 def remove_fence(monkeypatch):
     """Every recovery makes the same promise, so the hubs still store the writes of an earlier core."""
-    monkeypatch.setattr(RecoveryCoordinator, "_select_promise", lambda *_: quorum.Promise(1))
+    monkeypatch.setattr(RecoveryCoordinator, "_select_promise", mock.AsyncMock(return_value=quorum.Promise(1)))
     select_scripted_fault(monkeypatch, replace_running_core, hub_count=3)
 
 

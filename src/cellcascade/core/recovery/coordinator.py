@@ -237,7 +237,7 @@ class RecoveryCoordinator:
     async def _recover_state(self, base: Snapshot, survey: Survey) -> None:
         context = self._context
         if self._attempt.base_version != base.record.version or self._attempt.promise < survey.records.promise:
-            self._attempt = _Attempt(base.record.version, self._select_promise(base, survey))
+            self._attempt = _Attempt(base.record.version, await self._select_promise(base, survey))
         attempt = self._attempt
 
         self._enter_phase(Phase.FENCE)
@@ -275,12 +275,17 @@ class RecoveryCoordinator:
         has_lost_records |= survey.tower_number >= epochs.select_epoch(survey.highest.head)
         return survey.is_forced() or has_lost_records or self._required_number > survey.find_highest_number(own_epoch)
 
-    def _select_promise(self, base: Snapshot, survey: Survey) -> Promise:
+    async def _select_promise(self, base: Snapshot, survey: Survey) -> Promise:
         """A running core keeps a promise that nothing has fenced, so that a failed attempt stops none of its writes."""
         own, epoch = base.state.promise, survey.highest.min_generation
         if own.ballot and own >= survey.records.promise and not self.is_outdated():
             return own
         is_foreign = survey.highest.sequence and not (base.is_current and epoch == base.state.min_generation)
+        if is_foreign and not base.is_current and epoch == base.state.min_generation:
+            # An absent node may yet prove this state current, and the core would then stop at its own promise.
+            is_foreign = not await self._find_absent_node(base)
+            if (await self._replica.read_snapshot()).record.version != base.record.version:
+                raise RetryLaterError("the core's state has changed during the survey")
         ballot = 1 + max(own, survey.records.promise).ballot
         return Promise(ballot, self._context.random.getrandbits(63), epoch if is_foreign else 0)
 

@@ -76,6 +76,7 @@ A running core must recover if a returning hub has the higher promise of a dead 
 That first stopped a single core in a `chaos` run. One site was paused and the other rebooted, so two nodes began a recovery and fenced the hubs.
 The third returned before their commit, two checkpoints proved the state current again, and the core met its own promise. A promise now names
 the core's own epoch only once all three nodes have offered their checkpoints. Storing the promise on the core's disks would not do: the node that made it can lose its disk.
+The new timing exposed an older race, which lost pinned weights: a node counted as having offered its checkpoint if it still reported the quorum of an earlier cluster.
 
 An idle core calls no machine, so at first it kept confirming its old release to the hubs that polled it. A poll now carries the register's release
 if that has a later epoch. If the successor has recovered twice unseen, the older core fences it once, and the successor stops instead.

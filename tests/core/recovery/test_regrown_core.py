@@ -9,7 +9,14 @@ from msgspec.structs import replace
 from cellcascade.admin.core_client import UnconfirmedError
 from cellcascade.config.fleet import Role
 from cellcascade.core.recovery.hub_recovery import HubRecovery
-from cellcascade.core.store.etcd.membership import UNLISTED_NODE_ERROR
+from cellcascade.core.store.etcd.membership import (
+    GET_MEMBER_STATUS,
+    UNLISTED_NODE_ERROR,
+    Bootstrap,
+    Running,
+    StatusResponse,
+)
+from cellcascade.core.store.interface import Record
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.identity.credentials import PeerCertificate
@@ -111,6 +118,26 @@ async def test_exclude_lets_no_returning_nodes_outrank_the_single_site(core, has
 
     assert await get_condition(core, "commands_lost") is None
     assert (await core.client.fetch_models(pinned)).hub.spec == build_pair(1).hub.spec
+
+
+@pytest.mark.parametrize("bootstrap", [None, Bootstrap(("nonce",), Record(1), ("east", "witness"))])
+@run_on_core(run_simulated_hub)
+async def test_node_that_reports_the_quorum_of_another_cluster_is_still_awaited(core, bootstrap):
+    async def report_quorum(peer, request):
+        return StatusResponse(Running(True, bootstrap))
+
+    async def run_outdated_member(node):
+        node.router.add_handler(GET_MEMBER_STATUS, report_quorum)
+        await asyncio.Event().wait()
+
+    await start_former_nodes(core, is_reboot=True)
+    await asyncio.sleep(30)
+    core.network.add_node("east", run_outdated_member)
+
+    disconnect_machines(core, [])
+    await asyncio.sleep(30)
+
+    assert "waiting for east:" in core.nodes["west"].context.conditions["awaiting_hubs"]
 
 
 @pytest.mark.parametrize("stop_delay_s", [0, 10])  # Before and after the others have read its manifests.

@@ -229,9 +229,13 @@ class RecoveryCoordinator:
         for peer_id in peer_ids:
             with contextlib.suppress(CallError):
                 status = (await self._transport.call_method(peer_id, GET_MEMBER_STATUS, Empty())).status
-                if isinstance(status, Running) and status.has_quorum:
-                    # A member without a bootstrap has joined through a quorum of the other two nodes.
-                    absent_ids.difference_update((status.bootstrap and status.bootstrap.node_ids) or peer_ids)
+                if not (isinstance(status, Running) and status.has_quorum):
+                    continue
+                # The status may be that of an earlier cluster. A cluster whose state is not current takes no member.
+                if status.bootstrap and status.bootstrap.state.epoch == base.record.epoch:
+                    absent_ids.difference_update(status.bootstrap.node_ids or peer_ids)
+                elif status.bootstrap is None and base.is_current:  # It has joined through the other two nodes.
+                    absent_ids.clear()
         return min(absent_ids, default=None)
 
     async def _recover_state(self, base: Snapshot, survey: Survey) -> None:

@@ -101,3 +101,8 @@ They got access credit too slowly.
 In the rehearsal, one of three hub hosts had 48% steal time, so every hub had one slow machine. The canaries then needed 52 to 136 s for 4 MB, against a limit of 16 s, while
 the access links were half empty. Towers spread their chunk requests evenly over the machines, which probably lets the slowest one set the pace. Three of 150
 guests also took a rollback only after up to 11.4 s.
+
+## After the core's redesign
+
+The question for many machines: with [less work in the core](core-scale.md), do folds, a rollback and `publish` still wait for it at 9,000 real towers? Simulated hubs had predicted far
+too little load before. The core's load follows the number of nodes and not the requests, so a tenth of the request rate on 83 machines answers that.

@@ -50,6 +50,11 @@ def test_lost_generations_that_a_hub_has_learned_count_whatever_the_core_confirm
     assert count_admission_violations(build_history(FIRST, parent=3), 3, tmp_path) == 1
 
 
+@pytest.mark.parametrize(("base", "is_stale"), [(3, True), (4, False)])
+def test_lost_generations_that_a_hub_has_learned_justify_a_refusal(base, is_stale, tmp_path):
+    assert count_refusal_violations(build_history(FIRST, parent=base), base, tmp_path) == (not is_stale)
+
+
 def test_refusal_across_a_jump_that_the_hubs_have_not_confirmed_is_justified(tmp_path):
     assert count_refusal_violations(build_history(FIRST, is_confirmed=False), 6, tmp_path) == 0
 

@@ -198,7 +198,8 @@ class DeltaChecker:
                 # Any other jump follows a loss of state, and may hide generations.
                 confirmations = self._history.index.get_events("jump_confirmed")
                 jumps = {event.generation: min(event.base_generation, event.generation - 1) for event in confirmations}
-                return any(_is_stale(base, number, jumps) for number in heads)
+                known_jumps = self._find_jumps()  # These also count lost generations that a hub had learned.
+                return any(_is_stale(base, number, table) for number in heads for table in (jumps, known_jumps))
             case "rolled_back":
                 return any((manifest.restores or base) < base for manifest in later)
             case "replaced":

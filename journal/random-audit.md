@@ -76,6 +76,8 @@ A later run at `5dfcce91`, with the fixes below and all groups of steps, had 311
 
 Two more runs ended early. In one, the driver had a bug. In the other, a tower had an unconfirmed move to a hub that was then destroyed. It cannot confirm any
 push until that hub runs again, so `fleet move-hub --host --push` exits with 2 although its settings are in effect. The driver now starts the new machines anyway.
+Two tests on the in-process fleet of `tests/settings` did not reproduce it: a tower missed its move to a hub that then stopped, and confirmed both a changed setting
+and new hosts through its standby. They set the tower's parent themselves, which may hide the cause.
 
 Directed runs covered what the random steps lack, and lost or falsified no answer:
 

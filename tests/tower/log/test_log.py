@@ -76,6 +76,14 @@ async def test_clock_step_loses_no_record_and_the_limit_keeps_the_earliest(tower
     assert ([record.time_ms for record in records], answer.next_ms) == (sorted(times_ms)[:2500], sorted(times_ms)[2500])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a query continues by time alone")
+async def test_query_continues_after_a_millisecond_with_more_records_than_its_limit(tower):
+    await tower.write_batches(1)
+    answer, first_records = await tower.query_log(limit=600)
+    _, second_records = await tower.query_log(limit=600, since_ms=answer.next_ms)
+    assert len({record.request_id for record in first_records + second_records}) == 1000
+
+
 async def test_byte_and_time_limits_of_a_query_name_where_it_stopped(tower, monkeypatch):
     tower.set_settings(store_inputs=True)
     await tower.write_batches(3)

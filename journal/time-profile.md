@@ -106,3 +106,24 @@ guests also took a rollback only after up to 11.4 s.
 
 The question for many machines: with [less work in the core](core-scale.md), do folds, a rollback and `publish` still wait for it at 9,000 real towers? Simulated hubs had predicted far
 too little load before. The core's load follows the number of nodes and not the requests, so a tenth of the request rate on 83 machines answers that.
+
+It ran once at `4338b2d4`, with 25 towers in a process, and cost about 130 core-hours. Steal time was 12.7% on average, and up to 41% on a hub host. The leading sites had only 1.5 and 6.8%,
+against 26% before, so **part of the gain is the faster machine**. The shares of the leader's event loop are the fairer comparison.
+
+| Phase, in seconds | Before: half, 90%, last | After | The last ones |
+| --- | --- | --- | --- |
+| A fold, commit to final | 5 to 18 | 3.3 to 3.7; 4.6 to 10 on the second site; 27 once, after it had lost its etcd quorum for a moment | |
+| A rollback during both losses, command to commit | Most of the next row | 0.9 | |
+| The same, command to towers | 20.0, 32.9, 44.9 | 2.3, 12.4, 20.5 | Towers of three hubs, on hosts with 15% steal time; every hub machine had it after 6 s |
+| `publish` of 4 MB, command to commit | 230 | 9.6 | |
+| `status` | 22 of 38 failed | None failed; median 1.3, longest 4.7 | |
+| The leader's event loop, during the first rounds | 72 to 81% | 45 to 68% | |
+| The same on the second site | 78%, and the rest stolen | 65 to 82% | |
+| Deltas unfolded at the end | 32,617 of 116,614 | 5,611 of 100,424 | |
+
+**Answer:** commands no longer wait for the core, but it has little slack, and a fold still takes over 20 times its limit. The leader's loop remains the first thing to relieve.
+The unfolded deltas are probably those of the lineages that the rollback and the import replaced; the run ended before they could be folded, so this run does not show that none is lost.
+64 towers, most of one hub, had not received the import when the run ended, and its canaries needed 142 s for 4 MB. That is the slow download of the rehearsal again.
+
+Only 93.7% of the escalations were on time, and 98.3% at the lost hub. Every tower host had over 3% steal time, and two thirds of the misses were link delay. Each process and relay
+also served 2.5 times as many towers. So this run says nothing about the main figure, in either direction.

@@ -114,7 +114,7 @@ against 26% before, so **part of the gain is the faster machine**. The shares of
 | --- | --- | --- | --- |
 | A fold, commit to final | 5 to 18 | 3.3 to 3.7; 4.6 to 10 on the second site; 27 once, after it had lost its etcd quorum for a moment | |
 | A rollback during both losses, command to commit | Most of the next row | 0.9 | |
-| The same, command to towers | 20.0, 32.9, 44.9 | 2.3, 12.4, 20.5 | Towers of three hubs, on hosts with 15% steal time; every hub machine had it after 6 s |
+| The same, command to towers | 20.0, 32.9, 44.9 | 2.3, 12.4, 20.5 | Mostly towers of three hubs, on hosts with 15% steal time; every hub machine had it after 6 s |
 | `publish` of 4 MB, command to commit | 230 | 9.6 | |
 | `status` | 22 of 38 failed | None failed; median 1.3, longest 4.7 | |
 | The leader's event loop, during the first rounds | 72 to 81% | 45 to 68% | |

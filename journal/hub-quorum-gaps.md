@@ -85,3 +85,21 @@ if that has a later epoch. If the successor has recovered twice unseen, the olde
 
 Comparing receipts misses a refold that has left the retained generations. The core's ledger also lists archived branches, which a backup must be able to return.
 `restore` therefore compares the ledgers of the branch tips, and leaves a generation out only if the manifests show that no tip extends it.
+
+## Two restores around a move
+
+In seed 60698, a tower used generation 8 after 12. It was restored from before its move, and called the one machine of its former hub that had
+missed the move and lost the core. That machine forwarded the record to a peer, which no longer listed the tower. The peer confirmed the record,
+and then deleted it. The tower so activated 9 to 12 unknown to its new hub, whose record of 8 bounded it after a second restore, from after the move.
+
+| Option | Outcome |
+| --- | --- |
+| A machine confirms forwarded records only of its own towers and guests | **Chosen.** It suffices if the former home hub has recorded the move |
+| A machine refuses an activation if the registry has a higher `rehome_count` | Not built. After an undone move, the tower would never activate again. A machine without the core does not know that count |
+| The former hub registers such an activation with the core, as a standby does | Not built. A bound from the records of both new hubs would still miss it |
+
+If only the former standby has recorded the move, two outdated machines of the former home hub still accept the activation. That case is an
+expected failure in `tower/generations/test_restore_at_former_hub.py`.
+
+At `4338b2d4`, the seed also reported a delta in no generation. That was a consequence: a run stops waiting at its first violation, and the final
+check then ran 1 s before the fold. With the first violation suppressed, all 53 acknowledged deltas were folded.

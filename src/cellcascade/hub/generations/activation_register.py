@@ -207,10 +207,14 @@ class ActivationRegister:
         return []
 
     async def _handle_forwarded(self, peer: Peer, items: list[tuple[str, Activation]]) -> bool:
+        """Return whether all `items` are stored. `run` deletes the record of a tower that is not this hub's."""
         check_hub_member(self._context, peer)
+        fleet = self._context.fleet
+        hub_id = fleet.get_hub(self._context.node_id).id
+        are_listed = all(fleet.is_tower_of_hub(key, hub_id) or fleet.is_guest_of_hub(key, hub_id) for key, _ in items)
         for tower_id, activation in items:
             self.update_record(tower_id, activation, is_from_tower=False, epoch=0)
-        return await self._writer.submit_item(None)
+        return await self._writer.submit_item(None) and are_listed
 
     async def _save_records(self, _: object) -> bool:
         if (records := dict(self._records)) != self._durable_records:

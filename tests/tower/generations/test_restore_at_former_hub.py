@@ -1,0 +1,59 @@
+"""A tower is restored from before its move, and later from after it. Its former hub has missed the move's settings."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from cellcascade.config.fleet import Hub, HubMachine
+from tests.generation.second_hub import NEW_MACHINE_IDS as STANDBY_IDS
+from tests.generation.second_hub import add_second_hub
+from tests.generation.sync_cluster import MACHINE_IDS as FORMER_IDS
+from tests.generation.sync_cluster import run_on_cluster
+
+THIRD_IDS = ("third-a", "third-b", "third-c")
+OUTDATED_QUORUM = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="two outdated machines record an activation that the new hub never sees"
+)
+
+
+@pytest.mark.parametrize("outdated_count", [1, pytest.param(2, marks=OUTDATED_QUORUM)])
+def test_tower_does_not_go_back_after_a_second_restore(outdated_count):
+    async def check_restores(cluster):
+        def set_fleet(node_ids, fleet):
+            for node_id in node_ids:
+                cluster.nodes[node_id].context.set_fleet(fleet)
+
+        await add_second_hub(cluster)
+        tower, fleet = cluster.nodes["tower-0"], cluster.network.fleet
+        third = Hub("third", tuple(HubMachine(id=node_id, host=node_id) for node_id in THIRD_IDS))
+        entry, other = (replace(entry, standby_hub="new") for entry in fleet.towers)
+        old_fleet = cluster.network.fleet = replace(fleet, hubs=(*fleet.hubs, third), towers=(entry, other))
+        set_fleet(cluster.nodes, old_fleet)
+        for node_id in THIRD_IDS:
+            cluster.network.add_node(node_id, cluster._run_machine)
+        await asyncio.sleep(60)
+        old_files = dict(tower.disk.files)
+        new_fleet = replace(old_fleet, towers=(replace(entry, hub="third", rehome_count=1), other))
+        set_fleet(("core", "tower-0", *STANDBY_IDS, *THIRD_IDS, *FORMER_IDS[outdated_count:]), new_fleet)
+        await cluster.advance_generations(1, ["tower-0"])
+        await asyncio.sleep(5)
+        new_files = dict(tower.disk.files)
+
+        def restore_tower(files, fleet):
+            cluster.network.fleet = fleet
+            cluster.restart_node("tower-0", files, keep_watermark=False)
+
+        tower.power_off()
+        number = cluster.core.publish_learned()
+        await asyncio.sleep(5)
+        restore_tower(old_files, old_fleet)
+        await asyncio.sleep(60)
+        restore_tower(new_files, new_fleet)
+        await cluster.wait_for_towers(number, 60, ["tower-0"])
+
+        events = cluster.list_events("generation_activated")
+        numbers = [event["generation"] for event in events if event["node"] == "tower-0"]
+        assert numbers == sorted(numbers)
+
+    run_on_cluster(check_restores)

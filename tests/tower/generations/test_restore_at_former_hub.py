@@ -44,6 +44,7 @@ def test_tower_does_not_go_back_after_a_second_restore(outdated_count):
             cluster.network.fleet = fleet
             cluster.restart_node("tower-0", files, keep_watermark=False)
 
+        cluster.network.log_sink = cluster.events.append  # The default check of the activations would end the tower.
         tower.power_off()
         number = cluster.core.publish_learned()
         await asyncio.sleep(5)

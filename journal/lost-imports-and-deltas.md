@@ -54,6 +54,20 @@ At first, a machine that replaced an unreadable table from its peers began with 
 
 Evicting a void fold once its refold appears would not work: by then it is final, and hubs have deleted its other deltas.
 
+## A rebuilt hub refused a delta that another hub then folded
+
+Seed 60455 at `4338b2d4`: a hub acknowledged a delta and was destroyed. The tower moved, resubmitted the delta to another hub, moved back,
+and lost the acknowledgement's file. The delta then looked new to the rebuilt hub. The core had not received it yet, so the hub refused it as `stale`,
+3 s before the other hub submitted it. The `rehomed` rule missed this, because the tower was at the delta's first hub again.
+
+| Option | Outcome |
+| --- | --- |
+| The tower stores its `rehome_count` with each delta | A restored tower repeats its old count, and the hub would still report a refusal to the core |
+| Ask every other hub before a refusal | One absent hub would block the refusals |
+| **A hub that may have lost the delta answers `expired`, without a vote, if the tower has moved at least twice** | Chosen. Some stale deltas of such a tower are counted as discarded instead of refused |
+
+The rule reads the hub's own settings, so it misses the case in which the rebuilt hub has learned neither move.
+
 ## What the checker excuses
 
 | Case | Now | Reason |

@@ -292,6 +292,39 @@ async def test_rebuilt_hub_does_not_refuse_a_folded_delta_whose_acknowledgement_
     assert count_folds(core, delta_id) == 1
 
 
+@pytest.mark.parametrize("has_moved", [False, True])
+@run_on_two_hubs
+async def test_rebuilt_hub_refuses_a_delta_without_an_acknowledgement_only_if_no_other_hub_can_have_it(core, has_moved):
+    delta_id = await seal_delta(core, "t0")
+    tower, home_settings = core.nodes["t0"], core.network.fleet.towers[0]
+    destroy_hub(core)
+    tower.power_off()
+    await advance_head(core, 5)
+    other_ids = sorted(core.network.fleet.machines_by_id.keys() - {*MACHINE_IDS})
+    if has_moved:
+        move_tower(core)
+        await core.client.set_paused(True)
+        tower.restart()
+        await wait_until(lambda: sum(item["delta_id"] == str(delta_id) for item in core.list_events("delta_saved")) > 1)
+        tower.power_off()
+        for machine_id in other_ids:
+            core.nodes[machine_id].power_off()
+        set_fleet(core, towers=(replace(home_settings, rehome_count=2), *core.network.fleet.towers[1:]))
+    tower.disk.delete_file(f"acknowledgements/{delta_id}")
+    rebuild_hub(core)
+
+    tower.restart()
+
+    await wait_until(lambda: not tower.disk.files, timeout_s=20 * PERIOD_S)
+    for machine_id in other_ids:
+        core.nodes[machine_id].restart()
+    await core.client.set_paused(False)
+    await asyncio.sleep(5 * PERIOD_S)
+    reasons = [[event["reason"] for event in core.list_events(name)] for name in ("delta_refused", "delta_discarded")]
+    expected = (1, [[], ["expired"]]) if has_moved else (0, [["stale"], []])
+    assert (count_folds(core, delta_id), reasons) == expected
+
+
 @run_on_two_hubs
 async def test_rebuilt_hub_refuses_no_delta_while_the_core_reads_its_folds_back(core, monkeypatch):
     delta_id = await seal_delta(core, "t0")

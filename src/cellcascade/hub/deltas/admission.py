@@ -41,7 +41,7 @@ from cellcascade.storage.blob_ref import compute_blob_ref
 
 
 class _ForgottenVerdictError(Exception):
-    """The hub has accepted the delta, and has no record of that."""
+    """The hub has accepted the delta, or may have, and has no record of that."""
 
 
 @dataclass
@@ -361,13 +361,22 @@ class DeltaAdmission:
         self._store.verdicts.cast_vote(header.id, vote)
 
     async def _vote_to_refuse(self, header: DeltaHeader, reason: RefusalReason) -> None:
-        """Cast no vote if the core has received the delta, from machines that have since lost all their disks."""
+        """Cast no vote if the core or another hub may have a delta whose acceptance this hub has since lost."""
         if reason is not RefusalReason.INVALID and not self._replica.has_seen_all_offers(header):
             if not (overlap := await self._submitter.lookups.submit_item(header)).is_complete:
                 raise RetryLaterError(f"the core has not confirmed that it lacks {header.id}")
-            if header.id in (*overlap.folded, *overlap.queued):
+            if header.id in (*overlap.folded, *overlap.queued) or self._may_be_at_other_hub(header):
                 if not self._replica.has_recovered_peer():
                     raise RetryLaterError(f"a recovering peer may have the verdict on {header.id}")
                 raise _ForgottenVerdictError
         vote = VerdictEntry(DeltaState.REFUSING, reason=reason, base_generation=header.base_generation)
         self._store.verdicts.cast_vote(header.id, vote)
+
+    def _may_be_at_other_hub(self, header: DeltaHeader) -> bool:
+        """Return whether the tower may have moved away and back, and so resubmitted a delta that this hub has lost.
+
+        The core knows nothing of that copy until the other hub submits it.
+        """
+        tower = self._context.fleet.towers_by_id.get(header.id.tower_id)
+        may_have_returned = tower is None or tower.rehome_count >= 2
+        return may_have_returned and header.base_generation <= self._store.verdicts.first_head

@@ -103,6 +103,7 @@ class RequestServer:
     def take_call(self, now_s: float) -> ModelCall:
         """Return the next call, and refuse the requests that cannot wait. The scheduler's queue must not be empty."""
         controller = self.controller
+        self.scheduler.is_rate_limited = controller.advice.rate_limit > 0
         call, refused = self.scheduler.take_call(
             now_s + self._throttling_s, controller.max_call_s, controller.advice.accepts_backups
         )

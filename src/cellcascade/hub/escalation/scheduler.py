@@ -13,6 +13,8 @@ from cellcascade.model.serving.served_model import ServedModel
 _COST_GAIN, _DEVIATION_GAIN = 0.2, 0.02
 _MARGIN_DEVIATIONS = 2
 """A call is planned to meet its deadlines even if it overruns its prediction by this many mean deviations."""
+_MIN_LIMITED_CALL_SHARE = 0.8
+"""Under a rate limit, a call below this share of `max_call_s` costs more later rows than it saves queued ones."""
 
 _Costs = dict[ServedModel, ModelCost]
 _get_tower_rate = attrgetter("tower.rows_per_s")
@@ -25,6 +27,8 @@ class Scheduler:
         self.costs: WeakKeyDictionary[ServedModel, ModelCost] = WeakKeyDictionary()
         """The caller enters each model's measured cost before its first request. It then follows the actual calls."""
         self.queue: list[QueuedRequest] = []
+        self.is_rate_limited = False
+        """The caller sets it while towers have more rows than the worker accepts."""
         self._response_s = 0.0
         self._deviation = 0.0
         """The mean relative error of the predicted durations."""
@@ -94,12 +98,14 @@ class Scheduler:
             queue = [request for request in queue if not request.tower.is_guest]
         selected, end_s = self._fill_call(timely, costs, now_s, max_call_s)
         finish_s = self._predict_finish_s(_exclude_requests(timely, selected), costs, end_s, max_call_s)
-        quiet, busy = _split_by_rate(timely) if finish_s == math.inf else ([], [])
-        if finish_s == math.inf:  # Some row may be lost, and it must not be a quiet tower's.
+        is_short = end_s < now_s + _MIN_LIMITED_CALL_SHARE * max_call_s and finish_s > now_s + max_call_s
+        needs_longer_call = self.is_rate_limited and is_short
+        quiet, busy = _split_by_rate(timely) if finish_s == math.inf or needs_longer_call else ([], [])
+        if finish_s == math.inf or needs_longer_call:  # Some row may be lost, and it must not be a quiet tower's.
             mean_costs = {model: self.costs[model] for model in costs}
             selected, end_s = self._fill_call(quiet + busy, mean_costs, now_s, max_call_s)
             finish_s = self._predict_finish_s(_exclude_requests(timely, selected), mean_costs, end_s, max_call_s)
-        if finish_s == math.inf:
+        if finish_s == math.inf or needs_longer_call:
             # Some row must be lost. The earliest deadline is then always near, so its calls would be inefficient.
             candidates = quiet + [request for request in busy if request.deadline_s >= now_s + max_call_s]
             candidates.sort(key=_get_tower_rate)

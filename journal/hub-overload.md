@@ -245,3 +245,26 @@ Light towers at 32 ms lost 2.3% of their rows on daemons, and 0.3% in virtual ti
 
 A dense model at 24 ms sets the rate limit although the worker has capacity. Ignoring up to 10% of shed rows instead of 1% changed nothing in
 virtual time, so it was not kept.
+
+### Short calls under a rate limit
+
+The overload test requires 90% of the model's rate over its first 6 s, which is 21,600 rows. Five more bytes per request made it fail, and
+it was briefly loosened. It had passed only by its seed. The first guess was that the first second is the cause. That second has 3,500 rows,
+because the rate limit first undershoots, but the later ones have only 3,630. A trace showed calls of 12 to 30 rows, instead of 60, while
+about 90 were queued. Such a plan loses no queued row, but it ignores the rows that will arrive.
+
+Virtual time, 1.5, 3 and 8 times the capacity. The first three rows have 12 seeds each, and the others 4.
+
+| Option | Mean rows | Runs below 21,600 | Worst fair share |
+| --- | --- | --- | --- |
+| Before | 21,653 | 12 of 36 | 88% |
+| **Chosen:** under a rate limit, replace a call below 80% of the longest one if the queue outlasts a full call | 21,816 | 0 of 36 | 84.6% |
+| The same with half the controller's gain | 21,814 | 1 of 36 | 91% |
+| Half the gain alone | 21,701 | 1 of 12 | 90% |
+| A threshold of 60% | 21,770 | 1 of 12 | 90% |
+| The longest call whenever a rate limit is set | 21,792 | 1 of 12 | 77% |
+| More candidate calls when a row must be lost | 21,677 | 3 of 12 | 86% |
+
+The margin is 1%, about three standard deviations. The cost is 5% more refused rows, and the worst tower's share falls from 93.4% to 92.8% on
+average; one run missed the test's 85%. Half the gain would remove that cost, but it also slows the reaction to an overload of I/O, and
+nothing here was measured on daemons.

@@ -73,7 +73,7 @@ The rule reads the hub's own settings, so it misses the case in which the rebuil
 | Case | Now | Reason |
 | --- | --- | --- |
 | A late offer, a lost lineage, an import before its download | Violations | Fixed above |
-| A refusal as `stale` that counts a lost generation which the hub had learned (seed 60146 at `4338b2d4`) | No violation | The checker already called the admission of that delta a violation, so no answer could pass |
+| A refusal as `stale` that counts a lost generation which the hub had learned (seed 60146 at `4338b2d4`) | No violation | The checker already called the admission of that delta a violation, so no answer could pass. Only a head that a hub has learned counts |
 | A refused delta in a void fold | No violation, if the fold was never final, no tower ran it and it cannot be restored | No model that anyone can use contains the delta |
 | `excused_no_copy` | Only if a fault has changed the delta's own files on its tower. Before, any damage to that tower was enough | The hub's copies and the tower's were gone at one time. If only the acknowledgement is gone, the rebuilt hub sees what a stale delta would send |
 | A rollback during an enforced trial | Only a rollback to the released generation. Before, any | It keeps the models in trial, so their rejection loses no command |

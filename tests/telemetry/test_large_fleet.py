@@ -143,3 +143,14 @@ def test_requests_read_the_background_pass_until_towers_disconnect():
             assert hub.status.compute_hub_totals("hub-0").counters["decisions_total"] == growth
 
     run_with_hub(scenario)
+
+
+def test_request_gets_the_old_summaries_of_hubs_after_its_time_limit(monkeypatch):
+    async def scenario(hub):
+        assert (await hub.status.get_summary()).towers.connected_count == TOWER_COUNT
+        hub.changes = {"tower-0-0": {}}
+        await hub.send_reports(6)
+        monkeypatch.setattr(fleet_status, "MAX_ON_DEMAND_S", 0)
+        assert (await hub.status.get_summary()).towers.connected_count == TOWER_COUNT
+
+    run_with_hub(scenario)

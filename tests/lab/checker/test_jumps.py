@@ -55,6 +55,13 @@ def test_lost_generations_that_a_hub_has_learned_justify_a_refusal(base, is_stal
     assert count_refusal_violations(build_history(FIRST, parent=base), base, tmp_path) == (not is_stale)
 
 
+def test_head_that_no_hub_has_learned_justifies_no_refusal_across_a_confirmed_jump(tmp_path):
+    history = build_history(FIRST)
+    for event in history.find_events("head_learned", generation=FIRST):
+        event["generation"] = 6
+    assert count_refusal_violations(history, 6, tmp_path) == 1
+
+
 def test_refusal_across_a_jump_that_the_hubs_have_not_confirmed_is_justified(tmp_path):
     assert count_refusal_violations(build_history(FIRST, is_confirmed=False), 6, tmp_path) == 0
 

@@ -39,6 +39,8 @@ def test_saturated_guests_take_nothing_from_saturated_home_towers(access_budget_
 def test_escalations_of_guests_precede_the_transfers_of_home_towers_which_precede_those_of_guests():
     plan = create_plan(20)
     assert allocate_credit(plan, SYNCING, LIGHT)[1] + GUEST_RATE_BYTES_PER_S == pytest.approx(56_000, rel=1e-3)
+    assert allocate_credit(plan, SYNCING, NORMAL) == pytest.approx((0, plan.guest_pool_rate / 10), abs=1)
+    assert allocate_credit(plan, SYNCING, NORMAL)[1] + GUEST_RATE_BYTES_PER_S >= 62_500
     assert allocate_credit(plan, SYNCING, SYNCING)[1] == pytest.approx(0, abs=1)
     assert allocate_credit(plan, IDLE, SYNCING)[1] > 50_000
 

@@ -184,14 +184,16 @@ async def test_outcome_by_id_is_mapped_to_the_schema_of_the_active_generation(to
     await activate_schema(tower, 2, NARROW)
     narrow = await client.request_decision(0, [1, 2])
     await activate_schema(tower, 3, EXTENDED)
-    extended = await client.request_decision(0, [3, 4, 5, 6])
+    extended, second = await client.request_decisions(0, [[3, 4, 5, 6], [5, 6, 7, 8]])
     await client.report_outcomes_by_id(narrow.request_id, "dual")
     await activate_schema(tower, 4, NARROW)
     with pytest.raises(InputError, match="'dual'"):
         await client.report_outcomes_by_id(extended.request_id, "dual")
     async with AsyncTowerClient(tower.socket_path, 30, ignore_unknown=True) as upgraded_client:
         await upgraded_client.report_outcomes_by_id([extended.request_id] * 2, ["dual", "move"])
-    assert [(*rows.features.tolist(), *rows.labels) for rows in tower.outcomes] == [([1, 2, 7, 8], 2), ([3, 4], 1)]
+    await client.report_outcomes_by_id(second.request_id, "move")
+    outcomes = [(*rows.features.tolist(), *rows.labels) for rows in tower.outcomes]
+    assert outcomes == [([1, 2, 7, 8], 2), ([3, 4], 1), ([5, 6], 1)]
 
 
 def create_named_schema(*value_names):

@@ -199,7 +199,10 @@ class DeltaChecker:
                 confirmations = self._history.index.get_events("jump_confirmed")
                 jumps = {event.generation: min(event.base_generation, event.generation - 1) for event in confirmations}
                 known_jumps = self._find_jumps()  # These also count lost generations that a hub had learned.
-                return any(_is_stale(base, number, table) for number in heads for table in (jumps, known_jumps))
+                learned_heads = heads & {event.generation for event in self._history.index.get_events("head_learned")}
+                return any(_is_stale(base, number, jumps) for number in heads) or any(
+                    _is_stale(base, number, known_jumps) for number in learned_heads
+                )
             case "rolled_back":
                 return any((manifest.restores or base) < base for manifest in later)
             case "replaced":

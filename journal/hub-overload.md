@@ -265,6 +265,7 @@ Virtual time, 1.5, 3 and 8 times the capacity. The first three rows have 12 seed
 | The longest call whenever a rate limit is set | 21,792 | 1 of 12 | 77% |
 | More candidate calls when a row must be lost | 21,677 | 3 of 12 | 86% |
 
+With two generations in the queue, the longest call favoured one of them (74% of a fair share), so the rule applies only to one.
 The margin is 1%, about three standard deviations. The cost is 5% more refused rows, and the worst tower's share falls from 93.4% to 92.8% on
 average; one run missed the test's 85%. Half the gain would remove that cost, but it also slows the reaction to an overload of I/O, and
 nothing here was measured on daemons.

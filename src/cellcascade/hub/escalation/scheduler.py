@@ -99,7 +99,7 @@ class Scheduler:
         selected, end_s = self._fill_call(timely, costs, now_s, max_call_s)
         finish_s = self._predict_finish_s(_exclude_requests(timely, selected), costs, end_s, max_call_s)
         is_short = end_s < now_s + _MIN_LIMITED_CALL_SHARE * max_call_s and finish_s > now_s + max_call_s
-        needs_longer_call = self.is_rate_limited and is_short
+        needs_longer_call = self.is_rate_limited and is_short and len(costs) == 1  # Else one model would be favoured.
         quiet, busy = _split_by_rate(timely) if finish_s == math.inf or needs_longer_call else ([], [])
         if finish_s == math.inf or needs_longer_call:  # Some row may be lost, and it must not be a quiet tower's.
             mean_costs = {model: self.costs[model] for model in costs}

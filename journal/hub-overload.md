@@ -268,4 +268,9 @@ Virtual time, 1.5, 3 and 8 times the capacity. The first three rows have 12 seed
 With two generations in the queue, the longest call favoured one of them (74% of a fair share), so the rule applies only to one.
 The margin is 1%, about three standard deviations. The cost is 5% more refused rows, and the worst tower's share falls from 93.4% to 92.8% on
 average; one run missed the test's 85%. Half the gain would remove that cost, but it also slows the reaction to an overload of I/O, and
-nothing here was measured on daemons.
+that was not measured on daemons.
+
+On daemons, `avalanche_overload` ran three times each at `e362c870` and `ede41960`, alternating, with under 0.8% steal time. It shows no clear gain: the goodput was
+2,545 to 2,800 rows/s before and 2,293 to 2,811 after. The worst tower's fair share fell from 77 to 85% to 65 to 78%.
+Both commits recovered to only 78 to 82% on time, against the expected 99%. That machine computed about 3,500 rows/s where the scenario assumes 8,000, so the
+ordinary load was probably near its capacity. No run of 0.4.3 there rules out a regression.

@@ -73,6 +73,7 @@ Two of the runs had eight CPUs of their own, and also checked latencies. Neither
 | Ten handovers, and overloads of 30,000 rows/s on layers of 512 units | 0.01% | 25,214 answers of the fallback model and 2,664 `OVERLOADED` errors. The fullest link had 0.92 of its budget, but the capture missed 4,762 packets |
 
 A later run at `5dfcce91`, with the fixes below and all groups of steps, had 311,568 requests, 459 deltas and no violation.
+Seed 101 at `ede41960`, without `--timed`, had 767,761 responses, 896 deltas, 70 faults and no violation.
 
 Two more runs ended early. In one, the driver had a bug. In the other, a tower had an unconfirmed move to a hub that was then destroyed. It cannot confirm any
 push until that hub runs again, so `fleet move-hub --host --push` exits with 2 although its settings are in effect. The driver now starts the new machines anyway.

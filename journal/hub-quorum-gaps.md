@@ -98,8 +98,11 @@ and then deleted it. The tower so activated 9 to 12 unknown to its new hub, whos
 | A machine refuses an activation if the registry has a higher `rehome_count` | Not built. After an undone move, the tower would never activate again. A machine without the core does not know that count |
 | The former hub registers such an activation with the core, as a standby does | Not built. A bound from the records of both new hubs would still miss it |
 
-If only the former standby has recorded the move, two outdated machines of the former home hub still accept the activation. That case is an
-expected failure in `tower/generations/test_restore_at_former_hub.py`.
+If only the former standby had recorded the move, two outdated machines of the former home hub still accepted the activation. The rule is now at the tower: **one whose
+settings may be older than its last move activates nothing.** Records already gave such a tower no bound, so only its confirmed target and a kept watermark let it start.
+The target now counts only if the same machine has read the tower's `rehome_count` from the core's settings since the tower started. The registry's own count would
+block a tower forever after an undone move; the settings' count falls again. The watermark holds the count too. I first overlooked that second path, which needs the first restore
+to keep the watermark. The cost is one registry read for a starting tower, and a tower that reboots during its move waits for the new settings.
 
 At `4338b2d4`, the seed also reported a delta in no generation. That was a consequence: a run stops waiting at its first violation, and the final
 check then ran 1 s before the fold. With the first violation suppressed, all 53 acknowledged deltas were folded.

@@ -54,14 +54,17 @@ def add_registry_handlers(context: NodeContext, router: Router, replica: Replica
 
     async def read_registry(peer: Peer, placements: dict[str, Placement]) -> RegistryStatus:
         state, fleet = (await read_snapshot()).state, context.fleet
-        registry, differences = state.tower_registry, {}
+        registry, differences, listed_counts = state.tower_registry, {}, {}
         for tower_id, placement in placements.items():
-            count = max(registry.rehome_counts.get(tower_id, 0), _get_listed_count(fleet, tower_id))
+            if (listed_count := _get_listed_count(fleet, tower_id)) != placement.rehome_count:
+                listed_counts[tower_id] = listed_count
+            count = max(registry.rehome_counts.get(tower_id, 0), listed_count)
             standby_id = fleet.standby_hub_ids.get(tower_id, "")
             if count > placement.rehome_count or standby_id != placement.standby_id:
                 differences[tower_id] = Placement(count, standby_id)
         guest_generation = registry.guest_generations.get(fleet.get_hub(peer.node_id).id, 0)
-        return RegistryStatus(state.min_generation if len(fleet.hubs) > 1 else 0, guest_generation, differences)
+        min_generation = state.min_generation if len(fleet.hubs) > 1 else 0
+        return RegistryStatus(min_generation, guest_generation, differences, listed_counts)
 
     router.add_handler(REGISTER_ACTIVATIONS, register_activations)
     router.add_handler(READ_REGISTRY, read_registry)

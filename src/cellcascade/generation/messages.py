@@ -106,6 +106,8 @@ class HubPoll(msgspec.Struct, frozen=True, array_like=True):
     """The number of the tower's newest manifest, and the CRC-32 of its body."""
     newest_manifest: Signed | None = None
     """That manifest, after a status with `needs_manifest`."""
+    needs_placement: bool = False
+    """Asks the machine to renew `HubStatus.placement_age_s`."""
 
 
 class HubStatus(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
@@ -130,6 +132,8 @@ class HubStatus(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     urgent_generation: int = 0
     """The tower's target if it must roll back or runs no generation, and otherwise 0."""
     needs_manifest: bool = False
+    placement_age_s: float = 0.0
+    """With `needs_placement`: this long ago, the core's settings listed no move that the tower lacks."""
 
 
 class MachinePoll(msgspec.Struct, frozen=True):

@@ -37,8 +37,10 @@ class RegistryStatus(msgspec.Struct, frozen=True):
     """The highest generation that any tower of the caller's hub may have activated through a standby."""
     placements: dict[str, Placement] = {}
     """For those of the caller's towers for which the core has a higher `rehome_count` or another standby hub."""
+    listed_counts: dict[str, int] = {}
+    """The `rehome_count` in the core's settings, for those of the request's towers that have another."""
 
 
 REGISTER_ACTIVATIONS = Method("registry.register.v1", Registration, RegistrationResult, (Role.HUB,))
 READ_REGISTRY = Method("registry.read.v1", dict[str, Placement], RegistryStatus, (Role.HUB,))
-"""The request has each of the hub's own towers, by ID."""
+"""The request has each of the hub's own towers, and each guest that is starting, by ID."""

@@ -12,13 +12,11 @@ from tests.generation.sync_cluster import MACHINE_IDS as FORMER_IDS
 from tests.generation.sync_cluster import run_on_cluster
 
 THIRD_IDS = ("third-a", "third-b", "third-c")
-OUTDATED_QUORUM = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="two outdated machines record an activation that the new hub never sees"
-)
 
 
-@pytest.mark.parametrize("outdated_count", [1, pytest.param(2, marks=OUTDATED_QUORUM)])
-def test_tower_does_not_go_back_after_a_second_restore(outdated_count):
+@pytest.mark.parametrize("keeps_first_watermark", [False, True])
+@pytest.mark.parametrize("outdated_count", [1, 2, 3])
+def test_tower_does_not_go_back_after_a_second_restore(outdated_count, keeps_first_watermark):
     async def check_restores(cluster):
         def set_fleet(node_ids, fleet):
             for node_id in node_ids:
@@ -40,17 +38,17 @@ def test_tower_does_not_go_back_after_a_second_restore(outdated_count):
         await asyncio.sleep(5)
         new_files = dict(tower.disk.files)
 
-        def restore_tower(files, fleet):
+        def restore_tower(files, fleet, keep_watermark):
             cluster.network.fleet = fleet
-            cluster.restart_node("tower-0", files, keep_watermark=False)
+            cluster.restart_node("tower-0", files, keep_watermark)
 
         cluster.network.log_sink = cluster.events.append  # The default check of the activations would end the tower.
         tower.power_off()
         number = cluster.core.publish_learned()
         await asyncio.sleep(5)
-        restore_tower(old_files, old_fleet)
+        restore_tower(old_files, old_fleet, keeps_first_watermark)
         await asyncio.sleep(60)
-        restore_tower(new_files, new_fleet)
+        restore_tower(new_files, new_fleet, keep_watermark=False)
         await cluster.wait_for_towers(number, 60, ["tower-0"])
 
         events = cluster.list_events("generation_activated")

@@ -11,7 +11,6 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.generation.messages import (
     FORWARD_ACTIVATIONS,
     RECORD_ACTIVATION,
@@ -39,7 +38,7 @@ class ActivationRegister:
     def __init__(self, context: NodeContext, transport: Transport, router: Router, state: HubGenerationState) -> None:
         self._context = context
         self._state = state
-        self._registry = RegistryClient(context, transport, state)
+        self.registry = RegistryClient(context, transport, state)
         self._withheld_ids: set[str] = set()
         """The towers whose last poll did not get their record, because the core has not ruled out a move."""
         self._unverified: dict[str, tuple[int, float]] = {}
@@ -56,7 +55,7 @@ class ActivationRegister:
         """Forget the towers that leave the hub or are moving, and save the records that polls have changed."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._writer.run())
-            tasks.create_task(self._registry.run())
+            tasks.create_task(self.registry.run())
             tasks.create_task(self._renew_registrations())
             for forwarder in self._forwarders:
                 tasks.create_task(forwarder.run())
@@ -80,13 +79,13 @@ class ActivationRegister:
 
         A hub that has the core asks it first. Its confirmed release bounds the tower in the meantime.
         """
-        has_status = self.get_record(tower_id, claim.rehome_count) and await self._registry.refresh_status(hold_s)
+        has_status = self.get_record(tower_id, claim.rehome_count) and await self.registry.refresh_status(hold_s)
         record = self.get_record(tower_id, claim.rehome_count)
         (self._withheld_ids.add if record and has_status is None else self._withheld_ids.discard)(tower_id)
         if record is None or has_status is None:
             return None, None
         # A restored tower may name a former standby, or none, whose records omit activations through a later one.
-        status, listed_id = self._registry.status, self._context.fleet.standby_hub_ids.get(tower_id, "")
+        status, listed_id = self.registry.status, self._context.fleet.standby_hub_ids.get(tower_id, "")
         is_listed = claim.standby_id == listed_id and tower_id not in status.placements
         is_standby_current = claim.standby_id == record.standby_id and (is_listed or not claim.standby_id)
         if not has_status:
@@ -107,7 +106,7 @@ class ActivationRegister:
     def _precedes_move(self, tower_id: str, record: ActivationRecord) -> bool:
         """A restored tower repeats its old `rehome_count`, although it may have activated more at another hub."""
         tower = self._context.fleet.towers_by_id.get(tower_id)
-        placement, count = self._registry.status.placements.get(tower_id), record.to_activation().get_move_count()
+        placement, count = self.registry.status.placements.get(tower_id), record.to_activation().get_move_count()
         return tower is None or count < max(tower.rehome_count, placement.rehome_count if placement else 0)
 
     def update_record(
@@ -128,9 +127,8 @@ class ActivationRegister:
         )
 
     def _is_move_unregistered(self, activation: Activation, epoch: int | None) -> bool:
-        """A core of release 0.4.3 has no registry. It answers no READ_REGISTRY, so no former hub relies on one."""
         release = self._state.release
-        if release is None or not (release.fleet_format >= FLEET_FORMAT or self._registry.leader_id):
+        if release is None or not self.registry.has_registry():
             return False
         return activation.get_move_count() > 0 and (epoch or 0) < release.min_generation
 
@@ -139,7 +137,7 @@ class ActivationRegister:
 
         async def renew_registration(tower_id: str, record: ActivationRecord) -> None:
             activation = replace(record.to_activation(), generation=0)
-            if epoch := (await self._registry.registrations.submit_item((tower_id, activation))).get(tower_id):
+            if epoch := (await self.registry.registrations.submit_item((tower_id, activation))).get(tower_id):
                 self.update_record(tower_id, activation, is_from_tower=False, epoch=epoch)
 
         while True:
@@ -155,10 +153,10 @@ class ActivationRegister:
         record = self.get_record(tower_id, activation.rehome_count)
         if record and activation.generation <= record.generation:
             return None
-        is_guest = self._registry.is_guest(tower_id, activation)
+        is_guest = self.registry.is_guest(tower_id, activation)
         if not (is_guest or self._is_move_unregistered(activation, record.registered_epoch if record else None)):
             return 0
-        if epoch := (await self._registry.registrations.submit_item((tower_id, activation))).get(tower_id):
+        if epoch := (await self.registry.registrations.submit_item((tower_id, activation))).get(tower_id):
             return epoch
         raise RetryLaterError(f"the core has not registered {tower_id} as a guest or as a moved tower of this hub")
 

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import itertools
+import math
 from typing import TypeVar
 
+from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.generation.messages import Activation
 from cellcascade.generation.registry_messages import (
     MAX_REGISTRATION_COUNT,
@@ -46,6 +48,10 @@ class RegistryClient:
         self._request_count = 0
         self._completed_request_count = 0
         """The value of `_request_count` at the start of the last read that got a response."""
+        self._starting_ids: set[str] = set()
+        """The towers that have asked for their placement since the last read. Other guests are not read."""
+        self._listed_counts: dict[str, tuple[int, float]] = {}
+        """By tower ID, the `rehome_count` in the core's settings, and the start time of the read that returned it."""
         self._changed = Notifier()
         self._tasks = asyncio.TaskGroup()
 
@@ -54,6 +60,24 @@ class RegistryClient:
             tasks.create_task(self.registrations.run())
             while True:
                 await self._read_registry()
+
+    def has_registry(self) -> bool:
+        """A core of release 0.4.3 has no registry. It answers no READ_REGISTRY, so no former hub relies on one."""
+        release = self._state.release
+        return release is not None and (release.fleet_format >= FLEET_FORMAT or bool(self.leader_id))
+
+    def request_placement(self, tower_id: str) -> None:
+        """Start a read that includes `tower_id`."""
+        self._starting_ids.add(tower_id)
+        self._request_count += 1
+        self._changed.notify_waiters()
+
+    def get_placement_age_s(self, tower_id: str, activation: Activation) -> float:
+        """Return how long ago the core's settings were seen to list no later move than `activation` states."""
+        if not self.has_registry() or len(self._context.fleet.hubs) == 1:
+            return 0.0
+        count, read_time = self._listed_counts.get(tower_id, (0, -math.inf))
+        return asyncio.get_running_loop().time() - read_time if count <= activation.get_move_count() else math.inf
 
     async def refresh_status(self, hold_s: float) -> bool | None:
         """Return True if `status` is now newer than the call, False if the hub has lost the core, and else None.
@@ -87,12 +111,18 @@ class RegistryClient:
     async def _read_registry(self) -> None:
         """Read once, and wait until the next read is due."""
         fleet, request_count = self._context.fleet, self._request_count
+        start_time, hub_id = asyncio.get_running_loop().time(), fleet.get_hub(self._context.node_id).id
+        guests = [tower for tower in fleet.guests_by_hub_id[hub_id] if tower.id in self._starting_ids]
         placements = {
             tower.id: Placement(tower.rehome_count, fleet.standby_hub_ids.get(tower.id, ""))
-            for tower in fleet.towers_by_hub_id[fleet.get_hub(self._context.node_id).id]
+            for tower in (*fleet.towers_by_hub_id[hub_id], *guests)
         }
         if status := await self._call_leader(READ_REGISTRY, placements):
             self.status, self._completed_request_count = status, request_count
+            self._starting_ids -= placements.keys()
+            self._listed_counts |= {
+                key: (status.listed_counts.get(key, item.rehome_count), start_time) for key, item in placements.items()
+            }
             self._changed.notify_waiters()
         await asyncio.sleep(MIN_READ_INTERVAL_S)
         await self._changed.wait_until(lambda: self._request_count > request_count, READ_INTERVAL_S)

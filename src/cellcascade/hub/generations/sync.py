@@ -110,6 +110,9 @@ class HubGenerationSync:
         loop, state = asyncio.get_running_loop(), self._state
         end_time, record, core_bound = loop.time() + poll.hold_ms / 1000, None, None
         activation = Activation(poll.active, poll.rehome_count, poll.standby_id)
+        registry = self._register.registry
+        if poll.needs_placement:
+            registry.request_placement(peer.node_id)
         needs_manifest = self._tracker.witness.handle_poll(state.release, poll)
         if poll.active:
             self._register.update_record(peer.node_id, activation, is_from_tower=True)
@@ -139,6 +142,7 @@ class HubGenerationSync:
             core_bound=core_bound,
             settings_version=self._context.offered_settings_version,
             needs_manifest=needs_manifest,
+            placement_age_s=registry.get_placement_age_s(peer.node_id, activation) if poll.needs_placement else 0.0,
         )
 
     def _handle_release(self) -> None:

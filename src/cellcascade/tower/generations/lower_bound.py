@@ -15,27 +15,27 @@ class LowerBoundSearch:
         self._needs_all_records = needs_all_records
         """Set if the tower may have recorded an activation on a single machine of its home hub."""
         self._statuses: dict[str, HubStatus] = {}
-        self._confirmed_target: int | None = None
+        self.confirmed_target: int | None = None
 
     def handle_status(self, machine_id: str, status: HubStatus) -> None:
         self._statuses[machine_id] = status
 
     def handle_confirmed_target(self, number: int) -> None:
         """Record the tower's target in a release that the core confirmed after the tower started."""
-        self._confirmed_target = self._confirmed_target or number
+        self.confirmed_target = self.confirmed_target or number
 
     def get_bound(self, home_ids: Collection[str], standby_ids: Collection[str]) -> int | None:
         """Return a generation that is at least as high as every one that the tower has activated, if one is known."""
         home = self.get_home_record(home_ids)
         if home is None:
-            return self._confirmed_target
+            return self.confirmed_target
         standby = self._get_record(standby_ids, ACTIVATION_QUORUM) if standby_ids else 0
         core_bounds = [status.core_bound for status in self._list_statuses(home_ids) if status.core_bound]
         if standby is None and not core_bounds:
-            return max(home, self._confirmed_target) if self._confirmed_target else None
+            return max(home, self.confirmed_target) if self.confirmed_target else None
         estimates = [bound.with_standby if standby is not None else bound.without_standby for bound in core_bounds]
         # The core's values also count other towers, and so may exceed this tower's target.
-        return max(home, standby or 0, int(min(max(estimates, default=0), self._confirmed_target or math.inf)))
+        return max(home, standby or 0, int(min(max(estimates, default=0), self.confirmed_target or math.inf)))
 
     def get_home_record(self, home_ids: Collection[str]) -> int | None:
         return self._get_record(home_ids, len(home_ids) if self._needs_all_records else ACTIVATION_QUORUM)

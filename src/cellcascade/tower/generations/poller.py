@@ -141,6 +141,7 @@ class HubPoller:
     async def _poll_machine(self, hub: HubState, machine_id: str, hold_s: float) -> bool:
         """Return whether `machine_id` answered. Until its first activation, the tower takes releases from both hubs."""
         context, state = self._context, self._state
+        await self._recorder.save_move_count(can_decrease=state.phase is Phase.SERVING)
         uptime_s = asyncio.get_running_loop().time() - self._start_time
         takes_release = hub is self._hubs.get_parent() or state.phase is not Phase.SERVING
         activation = self._recorder.build_activation(state.get_active())

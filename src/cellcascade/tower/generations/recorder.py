@@ -12,6 +12,8 @@ from cellcascade.tower.generations.parent import ParentSelector
 
 RECORD_KEY_FILE = "record-key"
 """On a persistent watermark: the record key that two machines of the home hub have stored."""
+MOVE_COUNT_FILE = "move-count"
+"""On the watermark: the tower's `rehome_count`. It shows that a restored disk has settings from before a move."""
 RECORD_TIMEOUT_S = 5.0
 FIRST_RECORD_TIMEOUT_S = 1.0
 
@@ -25,14 +27,30 @@ class ActivationRecorder:
         """Cancelled when the parent changes, because a dead machine would delay a rollback."""
         self._has_persistent_watermark = context.has_persistent_watermark
         self._recorded_key = read_dispensable_record(context.watermark, RECORD_KEY_FILE, int)
+        self._saved_move_count = read_dispensable_record(context.watermark, MOVE_COUNT_FILE, int) or 0
+        self._move_count_lock = asyncio.Lock()
+
+    def has_outdated_settings(self) -> bool:
+        return self._get_move_count() < self._saved_move_count
+
+    async def save_move_count(self, can_decrease: bool) -> None:
+        """`can_decrease` is set once the tower serves, because only an undone move then lowers the count."""
+        async with self._move_count_lock:
+            count = self._get_move_count()
+            if count > self._saved_move_count or (can_decrease and count < self._saved_move_count):
+                with contextlib.suppress(OSError):  # The next poll tries again.
+                    await asyncio.to_thread(write_record, self._context.watermark, MOVE_COUNT_FILE, count)
+                    self._saved_move_count = count
+
+    def _get_move_count(self) -> int:
+        return self._context.fleet.towers_by_id[self._context.node_id].rehome_count
 
     def get_record_key(self) -> int:
         """Return the `rehome_count` for the hubs' records, which is complemented with a persistent watermark.
 
         Such a tower may write to one machine, so a later process that reads only two must not find those records.
         """
-        rehome_count = self._context.fleet.towers_by_id[self._context.node_id].rehome_count
-        return ~rehome_count if self._has_persistent_watermark else rehome_count
+        return ~self._get_move_count() if self._has_persistent_watermark else self._get_move_count()
 
     def build_activation(self, number: int) -> Activation:
         standby_id = self._context.fleet.standby_hub_ids.get(self._context.node_id, "")

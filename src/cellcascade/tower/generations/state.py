@@ -76,6 +76,7 @@ class TowerGenerationState:
             newest_number=newest_number,
             newest_checksum=zlib.crc32(newest.body) if newest else 0,
             newest_manifest=newest if sends_manifest else None,
+            needs_placement=self._bound_search is not None and self._bound_search.confirmed_target is None,
         )
 
     def _get_released(self) -> int:
@@ -131,7 +132,8 @@ class TowerGenerationState:
         """Record the response to a poll that was sent at `uptime_s`, after its release was handled."""
         if search := self._bound_search:
             search.handle_status(machine_id, status)
-            if status.core_contact_age_s <= uptime_s:
+            # With settings from before a move, the tower would record activations where a later process does not look.
+            if max(status.core_contact_age_s, status.placement_age_s) <= uptime_s:
                 search.handle_confirmed_target(max(self._targets, default=1))
             self._recorded_bound = search.get_home_record(home_ids) or 0
             if bound := search.get_bound(home_ids, standby_ids):

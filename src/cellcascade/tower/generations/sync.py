@@ -129,7 +129,11 @@ class TowerGenerationSync:
 
     async def _read_stored_activations(self) -> None:
         self._watermark_number = self._watermark_number or await self._read_activation(self._context.watermark)
-        self._state.handle_stored_activations(self._watermark_number, await self._read_activation(self._context.disk))
+        on_disk = await self._read_activation(self._context.disk)
+        if self._recorder.has_outdated_settings():  # Hubs must confirm them, as for a tower without a watermark.
+            self._state.handle_stored_activations(0, max(self._watermark_number, on_disk))
+        else:
+            self._state.handle_stored_activations(self._watermark_number, on_disk)
 
     async def _read_activation(self, disk: Disk) -> int:
         try:

@@ -29,12 +29,16 @@ MAX_DEFAULT_STANDBY_COUNT = 3
 """The number of hubs over which the towers of one hub are spread by default."""
 
 NODE_ID_PATTERN = r"^[a-z0-9]([a-z0-9-]{0,38}[a-z0-9])?\Z"
+LABEL_NAME_PATTERN = r"^(?!(?:id|hub)\Z)[a-z][a-z0-9_]{0,39}\Z"
+LABEL_VALUE_PATTERN = r"^[^,;=\x00-\x1f\x7f]{1,64}\Z"
 _TOWER_ENTRIES = re.compile(
     r"^(?:\[\[?towers[].].*\n(?:(?![ \t]*\[).*\n)*|towers = \[\n(?: *\{.*\n)*\]\n)", re.MULTILINE
 )
 """A `[[towers]]` or `[towers.routes]` table, or an array of inline tables."""
 
 NodeId = Annotated[str, msgspec.Meta(pattern=NODE_ID_PATTERN)]
+LabelName = Annotated[str, msgspec.Meta(pattern=LABEL_NAME_PATTERN)]
+LabelValue = Annotated[str, msgspec.Meta(pattern=LABEL_VALUE_PATTERN)]
 Serial = Annotated[str, msgspec.Meta(pattern=r"^[1-9a-f][0-9a-f]*\Z")]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65400)]
 OptionalPort = Annotated[int, msgspec.Meta(ge=0, le=65535)]
@@ -86,6 +90,8 @@ class Tower(Node, frozen=True, kw_only=True):
     """Expected number of decisions that a client requests together, for capacity planning."""
     rehome_count: Annotated[int, msgspec.Meta(ge=0)] = 0
     """How often the tower has changed its hub. `fleet rehome-tower` increments it."""
+    labels: dict[LabelName, LabelValue] = {}
+    """For selectors and for trials by region, such as `{ region = "west" }`. Only the core and operators read them."""
 
 
 class HubMachine(Node, frozen=True, kw_only=True):

@@ -166,3 +166,21 @@ def test_removing_a_hub_keeps_the_comments_and_resets_the_standbys_that_name_it(
     fleet = load_fleet(path)
     assert fleet.hubs == (FLEET.hubs[0], FLEET.hubs[2]) and '# north\n[[hubs]]\nid = "hub-2"' in path.read_text()
     assert fleet.standby_hub_ids == {"kept": "hub-2", "moved": "hub-2", "removed": "hub-0", "tuned": "hub-0"}
+
+
+def test_further_columns_become_labels_that_hubs_and_towers_do_not_get(directory):
+    rows = "kept,hub-0,West,gold\nmoved,hub-0,east,\nremoved,hub-1,,\ntuned,hub-1,east,\n"
+    result = apply_inventory(directory, f"id,hub,Region,tier\n{rows}", "--yes")
+    assert (
+        "the columns region, tier are not settings" in result.stderr and "labels none -> region=east" in result.stdout
+    )
+
+    rows = 'kept,hub-1,north,"mast, 30 m"\nmoved,hub-0,,\nadded,hub-1,west,\n'
+    assert "ignored the columns notes" in apply_inventory(directory, f"id,hub,region,notes\n{rows}", "--yes").stderr
+
+    assert {tower.id: (tower.hub, tower.labels) for tower in load_fleet(directory / "fleet.toml").towers} == {
+        "kept": ("hub-1", {"region": "north", "tier": "gold"}),
+        "moved": ("hub-0", {}),
+        "added": ("hub-1", {"region": "west"}),
+    }
+    assert "labels" not in (directory / "hubs/hub-1.toml").read_text()

@@ -137,8 +137,10 @@ def extract_hub_part(fleet: Fleet, hub: Hub) -> Fleet:
     """Return the towers and guests of `hub`. Parsing a whole fleet would make a tower miss its deadlines.
 
     The part keeps the hubs that precede and follow `hub`, so each default `standby_hub` resolves as in `fleet`.
+    It has no labels, which only the core reads and which a node of release 0.4.3 would refuse.
     """
     towers = (*fleet.towers_by_hub_id[hub.id], *fleet.guests_by_hub_id[hub.id])
+    towers = tuple(msgspec.structs.replace(tower, labels={}) if tower.labels else tower for tower in towers)
     index, offsets = fleet.hubs.index(hub), range(-MAX_DEFAULT_STANDBY_COUNT, MAX_DEFAULT_STANDBY_COUNT + 1)
     hub_ids = {fleet.hubs[(index + offset) % len(fleet.hubs)].id for offset in offsets}
     named_ids = {hub_id for tower in towers for hub_id in (tower.hub, tower.standby_hub)}

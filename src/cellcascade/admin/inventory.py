@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -10,7 +10,18 @@ from typing import Any, TypeVar
 import msgspec
 
 from cellcascade.config.capacity import CapacitySettings
-from cellcascade.config.fleet import FLEET_FORMAT_VERSION, CoreNode, Fleet, Hub, HubMachine, Node, Tower, check_node_id
+from cellcascade.config.fleet import (
+    FLEET_FORMAT_VERSION,
+    LABEL_NAME_PATTERN,
+    LABEL_VALUE_PATTERN,
+    CoreNode,
+    Fleet,
+    Hub,
+    HubMachine,
+    Node,
+    Tower,
+    check_node_id,
+)
 from cellcascade.config.hosts import format_endpoint, normalize_host
 from cellcascade.csv_table import read_table
 from cellcascade.errors import InputError
@@ -24,6 +35,7 @@ HUB_COLUMNS = ("access_budget_mbps", "core_budget_mbps")
 SMALL_DECIMAL_COLUMNS = ("budget_mbps", "round_trip_ms", "loss")
 DECIMAL_COLUMNS = {*SMALL_DECIMAL_COLUMNS, "peak_decisions_per_s", *HUB_COLUMNS}
 NODE_COLUMNS = {name for node_type in NODE_TYPES.values() for name in node_type.__struct_fields__} - {
+    "labels",
     "rehome_count",
     "routes",
     "witness",
@@ -31,11 +43,14 @@ NODE_COLUMNS = {name for node_type in NODE_TYPES.values() for name in node_type.
 STANDBY_KEYWORDS = {"none": False, "false": False, "default": True, "true": True}
 
 EntryT = TypeVar("EntryT")
+_Entry = tuple[Node, dict[str, str]]
+"""A node with its row."""
 
 
 @dataclass(frozen=True)
 class Inventory:
     fleet: Fleet
+    label_names: list[str]
     ignored_columns: list[str]
 
 
@@ -45,34 +60,51 @@ class TowerInventory:
     setting_names: list[str]
     """The settings of a tower for which the file has a column."""
     other_nodes: list[HubMachine | CoreNode]
+    label_names: list[str]
     ignored_columns: list[str]
 
 
 def read_tower_inventory(path: Path) -> TowerInventory:
     """Read a whole inventory, or a list of towers, which needs only the columns `id` and `hub`."""
-    nodes: dict[str, Node] = {}
+    node_ids: set[str] = set()
 
-    def parse_row(row: dict[str, str]) -> dict[str, str]:
-        node = _parse_node({"role": "tower"} | row)
-        if nodes.setdefault(node.id, node) is not node:
+    def parse_row(row: dict[str, str]) -> _Entry:
+        if (node := _parse_node({"role": "tower"} | row)).id in node_ids:
             raise InputError(f"id {node.id!r} is used twice")
-        return row
+        node_ids.add(node.id)
+        return node, row
 
-    columns = read_table(path, ("id", "hub"), parse_row)[0].keys()
+    entries = read_table(path, ("id", "hub"), parse_row)
+    towers, label_names, ignored_columns = _label_towers(entries)
     return TowerInventory(
-        {key: node for key, node in nodes.items() if isinstance(node, Tower)},
-        [name for name in Tower.__struct_fields__ if name in columns & NODE_COLUMNS - {"id"}],
-        [node for node in nodes.values() if isinstance(node, HubMachine | CoreNode)],
-        _list_ignored_columns(columns),
+        {tower.id: tower for tower in towers},
+        [name for name in Tower.__struct_fields__ if name in entries[0][1].keys() & NODE_COLUMNS - {"id"}],
+        [node for node, _ in entries if isinstance(node, HubMachine | CoreNode)],
+        label_names,
+        ignored_columns,
     )
 
 
-def _list_ignored_columns(columns: Iterable[str]) -> list[str]:
-    return sorted(set(columns) - {"", "role", *NODE_COLUMNS, *HUB_COLUMNS})
+def _label_towers(entries: Sequence[_Entry]) -> tuple[tuple[Tower, ...], list[str], list[str]]:
+    """Return the towers with their labels, the columns that became labels, and the ignored ones, such as free text."""
+    rows = [(node, row) for node, row in entries if isinstance(node, Tower)]
+    columns = entries[0][1].keys() - {"", "role", *NODE_COLUMNS, *HUB_COLUMNS}
+    names = sorted(
+        name
+        for name in columns.difference(Tower.__struct_fields__, CoreNode.__struct_fields__)
+        if re.match(LABEL_NAME_PATTERN, name)
+        and all(re.match(LABEL_VALUE_PATTERN, row[name]) for _, row in rows if row[name])
+    )
+    towers = tuple(
+        msgspec.structs.replace(tower, labels={name: row[name].lower() for name in names if row[name]})
+        for tower, row in rows
+    )
+    return towers, names, sorted(columns.difference(names))
 
 
 def read_inventory(path: Path) -> Inventory:
     entries = read_table(path, ("id", "role", "hub", "host"), lambda row: (_parse_node(row), row))
+    towers, label_names, ignored_columns = _label_towers(entries)
     machines_by_hub_id = defaultdict(list)
     for node, row in entries:
         if isinstance(node, HubMachine):
@@ -82,13 +114,13 @@ def read_inventory(path: Path) -> Inventory:
             format_version=FLEET_FORMAT_VERSION,
             cores=tuple(node for node, _ in entries if isinstance(node, CoreNode)),
             hubs=tuple(_build_hub(hub_id, machines) for hub_id, machines in machines_by_hub_id.items()),
-            towers=tuple(node for node, _ in entries if isinstance(node, Tower)),
+            towers=towers,
             capacity=CapacitySettings(),
         )
         check_addresses(fleet)
     except InputError as error:
         raise InputError(f"{path}: {error}") from error
-    return Inventory(fleet, _list_ignored_columns(entries[0][1]))
+    return Inventory(fleet, label_names, ignored_columns)
 
 
 def check_addresses(fleet: Fleet) -> None:

@@ -137,5 +137,7 @@ def _build_part(fleet: Fleet, hub: Hub, moving_towers: list[Tower]) -> Fleet:
     towers = dict(part.towers_by_id)
     for tower in moving_towers:
         count = tower.rehome_count if tower.id in part.towers_by_id else tower.rehome_count + 1
-        towers[tower.id] = replace(tower, hub=hub.id, standby_hub=bool(tower.standby_hub), rehome_count=count)
+        towers[tower.id] = replace(
+            tower, hub=hub.id, standby_hub=bool(tower.standby_hub), rehome_count=count, labels={}
+        )
     return replace(part, towers=tuple(towers.values()))

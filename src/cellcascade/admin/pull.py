@@ -178,7 +178,7 @@ def _merge_fleets(fleet: Fleet, all_settings: list[Settings]) -> Fleet:
             }
             for tower in fleet.towers:  # A former hub also lists a tower that is moving.
                 if tower.id not in settings.departing_ids or towers.get(tower.id, tower).hub == settings.hub_id:
-                    towers[tower.id] = tower
+                    towers[tower.id] = replace(tower, labels=towers.get(tower.id, tower).labels)  # Hubs have none.
     return replace(fleet, hubs=tuple(hubs.values()), towers=tuple(towers.values()), revoked_certificates=revoked)
 
 

@@ -14,11 +14,15 @@ _DEFAULT_TOWER = Tower(id="default", hub="default")
 
 
 def compare_inventory(fleet: Fleet, inventory: TowerInventory) -> TowerChanges:
-    """A setting for which `inventory` has no column keeps its value."""
+    """A setting or a label for which `inventory` has no column keeps its value."""
     changes: TowerChanges = {key: None for key in fleet.towers_by_id if key not in inventory.towers}
     for tower in inventory.towers.values():
         old = fleet.towers_by_id.get(tower.id)
         values = {name: getattr(tower, name) for name in inventory.setting_names}
+        kept_labels = (
+            {name: text for name, text in old.labels.items() if name not in inventory.label_names} if old else {}
+        )
+        values["labels"] = kept_labels | tower.labels
         changed = {
             name: None if name != "hub" and value == getattr(_DEFAULT_TOWER, name) else value
             for name, value in values.items()
@@ -84,4 +88,6 @@ def describe_changes(fleet: Fleet, changes: TowerChanges) -> list[dict[str, str]
 def _format_value(value: object) -> str:
     if value is None or isinstance(value, bool):
         return "none" if value is False else "default"
+    if isinstance(value, dict):
+        return " ".join(f"{name}={text}" for name, text in value.items()) or "none"
     return f"{value:g}" if isinstance(value, float) else str(value)

@@ -98,7 +98,7 @@ def initialize_deployment(
 ) -> None:
     """Turn a site inventory into a fleet file, a certificate authority, credentials and systemd units."""
     inventory = read_inventory(inventory_path or EXAMPLE_INVENTORY_PATH)
-    _warn_about_ignored("the columns", inventory.ignored_columns)
+    _report_columns(inventory.label_names, inventory.ignored_columns)
     fleet = inventory.fleet
     with Console(stderr=True).status("Issuing credentials"):
         create_deployment(output, fleet)
@@ -112,6 +112,13 @@ def initialize_deployment(
     )
     text = f"{summary}\n\n{instructions}"
     print_result(as_json, {"fleet": str(output / FLEET_FILE), **counts}, text)
+
+
+def _report_columns(label_names: Sequence[str], ignored_names: Sequence[str]) -> None:
+    """A misspelled setting becomes a label, so both kinds are named."""
+    if label_names:
+        print(f"note: the columns {', '.join(label_names)} are not settings, and become tower labels", file=sys.stderr)
+    _warn_about_ignored("the columns", ignored_names)
 
 
 def _warn_about_ignored(subject: str, names: Sequence[str]) -> None:
@@ -133,7 +140,7 @@ def apply_inventory(
 ) -> None:
     """Add, move, change and remove towers so that they match an inventory. Show the changes first."""
     inventory = read_tower_inventory(inventory_path)
-    _warn_about_ignored("the columns", inventory.ignored_columns)
+    _report_columns(inventory.label_names, inventory.ignored_columns)
     with open_deployment(fleet) as deployment:
         previous = deployment.fleet
         changes = compare_inventory(previous, inventory)

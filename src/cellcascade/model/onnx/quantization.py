@@ -70,7 +70,9 @@ def quantize_graph(
             nodes.append(node)
             continue
         weight_name, scales_name, sums_name = names = [f"cellcascade/int8/{part}{index}" for part in _TENSOR_ROLES]
-        weight, scales, sums = _quantize_weight(tensors[layers[index]], bool(get_attributes(node).get("transB")))
+        codes, scales = quantize_weight(tensors[layers[index]], bool(get_attributes(node).get("transB")))
+        weight = codes.T.view(np.uint8) ^ _ZERO_POINT if _has_saturating_kernel() else codes.T
+        sums = (codes.sum(axis=1, dtype=np.float32) * scales)[np.newaxis]
         values = node.input[0] if node.op_type == "Gemm" else nodes.add_node("Flatten", node.input[0], axis=-1)
         rows = _quantize_rows(nodes, values, operators_by_output.get(node.input[0]))
         new_tensors.update(zip(names, (weight, scales * rows.scale_factor, sums), strict=True))
@@ -119,17 +121,16 @@ def _quantize_rows(nodes: NodeList, values: str, source_operator: str | None) ->
     return _QuantizedRows(codes, scales, minima)
 
 
-def _quantize_weight(weight: Floats, is_transposed: bool) -> tuple[NDArray[Any], Floats, Floats]:
-    """Return the codes, as inputs by outputs, and the scale and the sum of the rounded weights of each output."""
+def quantize_weight(weight: Floats, is_transposed: bool) -> tuple[NDArray[np.int8], Floats]:
+    """Return the codes, as outputs by inputs, and the scale of each output. Every int8 runtime serves this grid."""
     columns = weight if is_transposed else weight.T
-    codes, (scales, sums) = np.empty(columns.shape[::-1], np.int8), np.empty((2, len(columns)), np.float32)
-    slice_size = max(1, _SLICE_WEIGHT_COUNT // len(codes))
+    codes, scales = np.empty_like(columns, np.int8), np.empty(len(columns), np.float32)
+    slice_size = max(1, _SLICE_WEIGHT_COUNT // columns.shape[1])
     for start in range(0, len(columns), slice_size):
         part = slice(start, start + slice_size)
         scales[part] = np.abs(columns[part]).max(axis=1, initial=float(_MIN_MAGNITUDE)) / 127
-        rounded = np.rint(columns[part] / scales[part, np.newaxis])
-        codes[:, part], sums[part] = rounded.astype(np.int8).T, rounded.sum(axis=1) * scales[part]
-    return (codes.view(np.uint8) ^ _ZERO_POINT if _has_saturating_kernel() else codes), scales, sums[np.newaxis]
+        codes[part] = np.rint(columns[part] / scales[part, np.newaxis])
+    return codes, scales
 
 
 @functools.cache

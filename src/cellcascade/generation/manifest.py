@@ -18,12 +18,25 @@ EMPTY_LEDGER = compute_blob_ref(msgspec.msgpack.encode({"hubs": {}, "format_vers
 """The ledger of a generation without deltas. Only the core decodes ledgers."""
 
 
+class Package(msgspec.Struct, frozen=True, array_like=True):
+    """A compressed copy of the blobs of an imported model."""
+
+    blob: BlobRef
+    base: BlobRef | None = None
+    """The spec of the model from which it holds only the difference."""
+
+
 class ModelRef(msgspec.Struct, frozen=True, array_like=True):
     """`patch`, applied to the model whose spec is `patch_base`, reproduces `spec` bit for bit."""
 
     spec: BlobRef
     patch: BlobRef | None = None
     patch_base: BlobRef | None = None
+    packages: tuple[Package, ...] = ()
+
+    def list_encodings(self) -> list[BlobRef]:
+        """Return the patch and the packages. A node that lacks them downloads the model's own blobs."""
+        return [*([self.patch] if self.patch else []), *(package.blob for package in self.packages)]
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):

@@ -28,6 +28,7 @@ ROLE_LAYERS = {
         {
             "operator_service",
             "release_server",
+            "rollout_service",
             "registry_service",
             "revocation_service",
             "confirmed_versions",

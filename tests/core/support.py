@@ -21,7 +21,10 @@ CORE_IDS = (*SITE_IDS, "witness")
 MACHINE_IDS = ("m0", "m1", "m2")
 
 
-def build_fleet(core_ids=CORE_IDS, tower_count=3, address_prefix="127.0.0", hub_ids=("hub",), **release_settings):
+def build_fleet(
+    core_ids=CORE_IDS, tower_count=3, address_prefix="127.0.0", hub_ids=("hub",), regions=(), **release_settings
+):
+    """The towers are in each of `regions` in turn."""
     cores = tuple(
         CoreNode(id=core_id, host=f"{address_prefix}.{index + 1}", http_port=0, witness=core_id == "witness")
         for index, core_id in enumerate(core_ids)
@@ -31,7 +34,10 @@ def build_fleet(core_ids=CORE_IDS, tower_count=3, address_prefix="127.0.0", hub_
         format_version=1,
         cores=cores,
         hubs=tuple(Hub(hub_id, tuple(machines[3 * index : 3 * index + 3])) for index, hub_id in enumerate(hub_ids)),
-        towers=tuple(Tower(id=f"t{index}", hub="hub") for index in range(tower_count)),
+        towers=tuple(
+            Tower(id=f"t{index}", hub="hub", labels={"region": regions[index % len(regions)]} if regions else {})
+            for index in range(tower_count)
+        ),
         release=ReleaseSettings(**release_settings),
     )
 

@@ -16,7 +16,7 @@ from cellcascade.delta.records import DeltaId
 from cellcascade.errors import InputError
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import FLEET_FORMAT, Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.provenance import PartSource
 from cellcascade.generation.quorum import MAX_HOLD_S
@@ -63,7 +63,12 @@ RETRY_INTERVAL_S = 0.1
 MAX_RESUMPTION_COUNT = 8
 
 CommandT = TypeVar(
-    "CommandT", messages.RollbackRequest, messages.PauseRequest, messages.PinRequest, messages.RevocationRequest
+    "CommandT",
+    messages.RollbackRequest,
+    messages.PauseRequest,
+    messages.PinRequest,
+    messages.RevocationRequest,
+    messages.EndShadowRequest,
 )
 ProgressCallback = Callable[[int, int], None]
 """Receives the number of bytes that are transferred, and the total."""
@@ -146,6 +151,23 @@ class CoreClient:
         timeout_s = COPY_TIMEOUT_S if is_archived else CALL_TIMEOUT_S
         return (await self._run_command(messages.ROLL_BACK, request, timeout_s)).generation
 
+    async def promote_import(
+        self, selector: str = "", *, is_held: bool = False, on_wait: Callable[[], None] = lambda: None
+    ) -> int:
+        """Start the next wave once the last has passed, or the trial of a shadow. Return the generation in trial."""
+        await self.list_generations(1)  # Unlike `get_status`, this waits for a recovering core.
+        status = await self.get_status()
+        if not (status.rollout and status.release and (rollout := status.release.rollout)):
+            raise InputError("no import is held or in a shadow run; `cellcascade generations` shows the verdicts")
+        request = messages.PromoteRequest(secrets.token_hex(16), rollout.first_generation, selector, is_held)
+        while not (generation := (await self.call_leader(messages.PROMOTE, request)).generation):
+            on_wait()
+        await self._confirm_command(Confirmation(request.request_id, awaits_import=True))
+        return generation
+
+    async def end_shadow_run(self) -> None:
+        await self._run_command(messages.END_SHADOW, messages.EndShadowRequest(secrets.token_hex(16)))
+
     async def set_paused(self, paused: bool) -> None:
         await self._run_command(messages.SET_PAUSED, messages.PauseRequest(secrets.token_hex(16), paused))
 
@@ -176,6 +198,7 @@ class CoreClient:
         unproven_types: tuple[DecisionType, ...] = (),
         label: str = "",
         sources: tuple[PartSource, ...] = (),
+        plan: messages.RolloutPlan | None = None,
         on_action_changes: Callable[[messages.ActionChanges], None] = lambda changes: None,
         on_commit: Callable[[int], None] = lambda generation: None,
         on_hub_progress: ProgressCallback | None = None,
@@ -196,6 +219,7 @@ class CoreClient:
             unproven_types,
             label,
             sources,
+            plan=plan,
         )
         total_bytes = sum(ref.size_bytes for ref in contents)
         timeout_s = compute_disk_timeout_s(total_bytes)
@@ -205,10 +229,12 @@ class CoreClient:
         async def advance_import(site_id: str) -> int | None:
             probe_timeout_s = PROBE_TIMEOUTS_S[min(probe_counts[site_id], len(PROBE_TIMEOUTS_S) - 1)]
             try:
-                await self.transport.call_method(site_id, messages.GET_STATUS, Empty(), probe_timeout_s)
+                status = await self.transport.call_method(site_id, messages.GET_STATUS, Empty(), probe_timeout_s)
             except UnreachableError:
                 probe_counts[site_id] += 1
                 raise
+            if plan and status.release and status.release.fleet_format < FLEET_FORMAT:
+                raise InputError(messages.UPGRADE_INCOMPLETE)  # A core of release 0.4.3 would ignore `plan`.
             response = await self.transport.call_method(site_id, messages.PUBLISH, request, timeout_s)
             remaining_bytes = sum(ref.size_bytes for ref in response.missing)
             has_specs = not set(spec_refs) & set(response.missing)  # Until then, the core cannot list the tensors.

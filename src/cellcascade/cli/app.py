@@ -18,6 +18,7 @@ _COMMANDS = {
     "status": ("Operation", "status:show_status"),
     "generations": ("Operation", "releases:list_generations"),
     "decisions": ("Operation", "decisions:show_decisions"),
+    "promote": ("Operation", "rollouts:promote_import"),
     "rollback": ("Operation", "releases:roll_back_generation"),
     "pause": ("Operation", "releases:pause_releases"),
     "resume": ("Operation", "releases:resume_releases"),

@@ -145,6 +145,13 @@ def publish_models(
         bool, typer.Option("--skip-validation", help="Commit the pair without a test on labelled rows.")
     ] = False,
     skip_canary: Annotated[bool, typer.Option("--skip-canary", help="Release to all towers at once.")] = False,
+    canary: Annotated[
+        str | None, typer.Option(metavar="SELECTOR", help="The towers of the first wave, such as region=west.")
+    ] = None,
+    hold: Annotated[bool, typer.Option("--hold", help="Stop after the first wave, until `promote`.")] = False,
+    shadow: Annotated[
+        str | None, typer.Option(metavar="SELECTOR", help="Release nothing; these towers score the tower model.")
+    ] = None,
     allow_stale_export: Annotated[
         bool, typer.Option("--allow-stale-export", help="Publish an export that an import or a rollback has replaced.")
     ] = False,
@@ -161,6 +168,7 @@ def publish_models(
     from cellcascade.admin.hardware import describe_hardware, select_pair_hardware
     from cellcascade.cli.action_report import check_tower_actions, report_actions
     from cellcascade.cli.released_generation import ReleasedGeneration
+    from cellcascade.cli.rollouts import build_rollout_plan, describe_next_step
     from cellcascade.config.fleet import load_fleet
     from cellcascade.generation.operator_messages import ActionChanges
     from cellcascade.generation.provenance import MAX_LABEL_LENGTH, SCHEMA_PART
@@ -176,6 +184,7 @@ def publish_models(
     if len(label) > MAX_LABEL_LENGTH or not label.isprintable():
         raise InputError(f"--label is {label!r}; expected at most {MAX_LABEL_LENGTH} printable characters")
     settings, schema_file = load_fleet(fleet), read_schema_file(schema)
+    plan = build_rollout_plan(settings, canary, shadow, is_held=hold, skip_canary=skip_canary)
     released = ReleasedGeneration(functools.partial(call_core, fleet, credentials))
     with _create_progress() as progress:
         task = progress.add_task("Checking the models", total=None)
@@ -237,20 +246,21 @@ def publish_models(
                 unproven_types=loaded.list_unproven_types() if rows is None else (),
                 label=label,
                 sources=sources,
+                plan=plan,
                 on_action_changes=action_changes.append,
                 on_commit=record_commit,
                 on_hub_progress=show_hub_download,
             ),
         )
-        outcome = call_core(fleet, credentials, lambda client: explain_ended_import(client, generation))
+        outcome = (
+            None if shadow else call_core(fleet, credentials, lambda client: explain_ended_import(client, generation))
+        )
         action_fields, action_text = report_actions(pair, released, next(iter(action_changes), None), rows)
     thresholds = {gate.decision_type.label: round(gate.threshold, 4) for gate in pair.gates}
     counts = {"tower": pair.tower.spec.parameter_count, "hub": pair.hub.spec.parameter_count}
     bit_count = max((gate.row_encoding.bit_count for gate in pair.gates if gate.row_encoding), default=32)
     result = {"generation": generation, "thresholds": thresholds, "trainable_parameters": counts}
-    trial_text = (
-        "" if skip_canary or not current else "\nIt is in its trial now; `cellcascade status` shows the verdict."
-    )
+    trial_text = "" if skip_canary or not current else f"\n{describe_next_step(plan)}"
     trial_text = f"\n{outcome}" if outcome else trial_text
     kept_parts = [source.part for source in sources if source.is_kept and source.part != SCHEMA_PART]
     kept_text = f"Kept from the released generation: {', '.join(kept_parts)}\n" if kept_parts else ""

@@ -15,6 +15,7 @@ from cellcascade.cli.options import (
 )
 from cellcascade.cli.tables import format_fields, format_table
 from cellcascade.delta.records import parse_delta_id
+from cellcascade.errors import InputError
 from cellcascade.generation.history import SCORED_MODELS
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import (
@@ -58,11 +59,18 @@ def roll_back_generation(
     to: Annotated[
         int | None, typer.Option(min=1, max=2**53, help="Generation to restore.", show_default="the newest healthy one")
     ] = None,
+    shadow: Annotated[bool, typer.Option("--shadow", help="Only end the shadow run.")] = False,
     fleet: FleetOption = DEFAULT_FLEET_PATH,
     credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Release an earlier generation's models to all towers, as a new generation."""
+    if shadow:
+        if to:
+            raise InputError("--shadow restores no generation, so it excludes --to")
+        call_core(fleet, credentials, lambda client: client.end_shadow_run())
+        print_result(as_json, {"shadow": None}, "The shadow run has ended. The towers keep their generation.")
+        return
     result, text = call_core(fleet, credentials, lambda client: restore_generation(client, to))
     print_result(as_json, result, text)
 

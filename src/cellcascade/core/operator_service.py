@@ -82,6 +82,7 @@ class OperatorService:
             list(reversed(state.apply_suspicions().history)),
             self._releaser.get_progress(),
             state.validation_rows,
+            rollout=self._releaser.get_rollout_progress(state),
         )
 
     async def _read_as_leader(self) -> Snapshot:

@@ -24,6 +24,7 @@ from cellcascade.core.release.validation_set import ValidationSetService
 from cellcascade.core.release.watch import add_watch_handler
 from cellcascade.core.release_server import add_release_handlers
 from cellcascade.core.revocation_service import RevocationService
+from cellcascade.core.rollout_service import RolloutService
 from cellcascade.core.store.archive_reader import add_archive_handlers
 from cellcascade.core.store.interface import Store
 from cellcascade.core.store.leadership import Leadership
@@ -55,6 +56,7 @@ class CoreService:
         self.get_status = OperatorService(
             context, site_router, replica, leadership, intake, releaser, keyring
         ).get_status
+        RolloutService(context, site_router, replica, leadership, importer, releaser)
         ValidationSetService(context, site_router, replica, leadership)
         revocations = RevocationService(context, site_router, replica, leadership)
         self.has_confirmed_revocations = revocations.has_confirmed_revocations

@@ -47,8 +47,8 @@ def list_release_generations(release: Release | None) -> list[int]:
 
 
 def list_generations_in_force(release: Release) -> list[int]:
-    """Return the released generation and the one in trial. Every hub stores them, even if it does not load them."""
-    return [number for number in (release.released, release.canary, release.staged) if number]
+    """Return the released generation, the one in trial and the shadow. Every hub stores them, even unloaded."""
+    return [number for number in (release.released, release.canary, release.staged, release.get_shadow()) if number]
 
 
 def _check_hash(description: str, expected: str | None, actual: str | None) -> None:

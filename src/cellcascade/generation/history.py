@@ -23,6 +23,42 @@ Stage = Literal["hubs", "canary", "fleet"]
 """Who runs a generation in trial: a few hub machines, also the canary towers, or all towers."""
 
 
+class ShadowTypeResult(msgspec.Struct, frozen=True):
+    """Compares the candidate's tower model with the served ones, on the same rows of one decision type."""
+
+    decision_type: str
+    row_count: int
+    changed_share: float
+    outcome_count: int = 0
+    served_cost: float | None = None
+    cost_difference: float | None = None
+    """The candidate's cost minus `served_cost`. Both are means over the outcomes, and None without any."""
+    interval: tuple[float, float] | None = None
+    """The 95% confidence interval of `cost_difference`."""
+
+
+class ShadowResult(msgspec.Struct, frozen=True):
+    selector: str
+    tower_count: int
+    reporting_count: int
+    types: tuple[ShadowTypeResult, ...]
+
+    def describe(self) -> list[str]:
+        lines = []
+        for item in self.types:
+            costs = "no outcomes yet"
+            if item.interval:
+                low, high = item.interval
+                costs = (
+                    f"the cost per outcome changes by {item.cost_difference:+.4f} from {item.served_cost:.4f} "
+                    f"(95% interval {low:+.4f} to {high:+.4f}; {item.outcome_count:,} outcomes)"
+                )
+            lines.append(
+                f"{item.decision_type}: {item.changed_share:.1%} of {item.row_count:,} actions change; {costs}"
+            )
+        return lines
+
+
 class ReleaseRecord(msgspec.Struct, frozen=True, kw_only=True):
     generation: int
     timestamp_seconds: float
@@ -42,6 +78,7 @@ class ReleaseRecord(msgspec.Struct, frozen=True, kw_only=True):
     tower_only_scores: Scores = ()
     cascade_scores: Scores = ()
     """The scores without escalation, and with every escalation answered, on the same rows of those samples."""
+    shadow: ShadowResult | None = None
 
     def summarize_quality(self) -> dict[str, Quality | None]:
         return {model: summarize_scores(getattr(self, f"{model}_scores")) for model in SCORED_MODELS}
@@ -56,3 +93,19 @@ class TrialProgress(msgspec.Struct, frozen=True):
     passed_count: int
     failed_count: int
     awaited: str
+
+
+class WaveProgress(msgspec.Struct, frozen=True):
+    selector: str
+    """Empty for the core's own choice of canaries, and `*` for all remaining towers."""
+    tower_count: int
+    has_passed: bool
+
+
+class RolloutProgress(msgspec.Struct, frozen=True):
+    generation: int
+    state: Literal["shadow", "checking", "held", "restarting"]
+    """`held`: the last wave has passed, and awaits `promote`. `restarting`: a recovery has interrupted the trial."""
+    is_held: bool
+    waves: tuple[WaveProgress, ...]
+    shadow: ShadowResult | None = None

@@ -7,6 +7,7 @@ import msgspec
 
 from cellcascade.generation.provenance import Provenance
 from cellcascade.generation.recovery_record import RecoveryRecord
+from cellcascade.generation.rollout import Rollout
 from cellcascade.model.spec import Gate
 from cellcascade.storage.blob_ref import BlobRef, Sha256, compute_blob_ref
 
@@ -134,7 +135,7 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     released: int
     """The generation for all towers. It never decreases."""
     canary: int | None = None
-    """A generation above `released`, for the towers whose canary rank is below `canary_rank_limit`."""
+    """A generation above `released`, for the towers whose rank is below `canary_rank_limit`, or those of `rollout`."""
     canary_rank_limit: int = 0
     rollback_target: int | None = None
     """The generation that a rollback of `released` restores by default. Sites keep its weights."""
@@ -167,6 +168,15 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     validation_schema: TrustedSchemaRef | None = None
     stored_lineages: tuple[int, ...] = ()
     """The last served lineages of which a write quorum stores a generation. Hubs acknowledge deltas only of these."""
+    rollout: Rollout | None = None
+    """Of the newest import, if an operator chose its towers. Release 0.4.3 ignores it, and so runs `released`."""
+
+    def get_rollout(self, generation: int | None) -> Rollout | None:
+        return self.rollout if self.rollout and self.rollout.generation == generation else None
+
+    def get_shadow(self) -> int | None:
+        """Return the import whose tower model the towers of `rollout` score without serving it."""
+        return self.rollout.generation if self.rollout and self.rollout.is_shadow else None
 
     def list_required_generations(self) -> list[int]:
         """Return the generations that a hub must store before it deletes the deltas that were folded so far."""
@@ -176,6 +186,8 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
         """Return the generation that `tower_id` should run."""
         if self.canary is None:
             return self.released
+        if rollout := self.get_rollout(self.canary):
+            return self.canary if tower_id in rollout.towers else self.released
         is_canary = compute_canary_rank(tower_id, self.canary + self.canary_salt) < self.canary_rank_limit
         return self.canary if is_canary else self.released
 

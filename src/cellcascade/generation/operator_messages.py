@@ -6,7 +6,7 @@ import msgspec
 
 from cellcascade.config.fleet import Role
 from cellcascade.delta.records import DeltaId, ReceiptEntry, RefusalReason
-from cellcascade.generation.history import ReleaseRecord, TrialProgress
+from cellcascade.generation.history import ReleaseRecord, RolloutProgress, TrialProgress
 from cellcascade.generation.manifest import Manifest, Release
 from cellcascade.generation.messages import BlobChunk, BlobRequest
 from cellcascade.generation.provenance import Label, PartSource
@@ -18,6 +18,7 @@ RequestId = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
 """Chosen by the caller. A repeated request with the same ID returns the generation that the first one committed."""
 GenerationNumber = Annotated[int, msgspec.Meta(ge=1)]
 MAX_LISTED_GENERATIONS = 256
+UPGRADE_INCOMPLETE = "--canary, --hold and --shadow need an upgraded fleet; upgrade the nodes that run release 0.4.3"
 
 
 class CoreStatus(msgspec.Struct, frozen=True):
@@ -33,6 +34,7 @@ class CoreStatus(msgspec.Struct, frozen=True):
     """Newest first."""
     trial: TrialProgress | None = None
     validation_rows: BlobRef | None = None
+    rollout: RolloutProgress | None = None
 
 
 class GenerationQuery(msgspec.Struct, frozen=True):
@@ -55,6 +57,13 @@ class GenerationList(msgspec.Struct, frozen=True):
     """Newest first."""
 
 
+class RolloutPlan(msgspec.Struct, frozen=True):
+    selector: str
+    """The towers of the first wave or of the shadow run. If it is empty, the core chooses them like canaries."""
+    is_held: bool = False
+    is_shadow: bool = False
+
+
 class PublishRequest(msgspec.Struct, frozen=True):
     request_id: RequestId
     tower_spec: BlobRef
@@ -69,6 +78,9 @@ class PublishRequest(msgspec.Struct, frozen=True):
     label: Label = ""
     sources: Annotated[tuple[PartSource, ...], msgspec.Meta(max_length=64)] = ()
     """The core refuses the pair if an import or a rollback has replaced one of these parts."""
+    plan: RolloutPlan | None = None
+    promoted_shadow: int = 0
+    """The generation whose shadow run this import ends, because it has the same models."""
 
 
 RowSource = Literal["recent", "trusted", "calibration", "synthetic"]
@@ -89,6 +101,20 @@ class PublishProgress(msgspec.Struct, frozen=True):
     missing: list[BlobRef] = []
     action_changes: ActionChanges | None = None
     """Set with `generation`, if this site has validated the import and has rows."""
+
+
+class PromoteRequest(msgspec.Struct, frozen=True):
+    request_id: RequestId
+    first_generation: GenerationNumber
+    """Names the rollout, so that a delayed request cannot promote a later import."""
+    selector: str = ""
+    """The towers of the next wave, after which the rollout is held. If it is empty, the rollout completes."""
+    is_held: bool = False
+    """Without `selector`, holds a promoted shadow on the core's choice of canaries."""
+
+
+class EndShadowRequest(msgspec.Struct, frozen=True):
+    request_id: RequestId
 
 
 class RollbackRequest(msgspec.Struct, frozen=True):
@@ -146,6 +172,8 @@ _OPERATOR = (Role.OPERATOR,)
 GET_STATUS = Method("operator.status.v2", Empty, CoreStatus, _OPERATOR)
 LIST_GENERATIONS = Method("operator.generations.v2", GenerationQuery, GenerationList, _OPERATOR)
 PUBLISH = Method("operator.publish.v1", PublishRequest, PublishProgress, _OPERATOR)
+PROMOTE = Method("operator.promote.v1", PromoteRequest, PublishProgress, _OPERATOR)
+END_SHADOW = Method("operator.end_shadow.v1", EndShadowRequest, Empty, _OPERATOR)
 ROLL_BACK = Method("operator.rollback.v1", RollbackRequest, RollbackResult, _OPERATOR)
 SET_PAUSED = Method("operator.pause.v1", PauseRequest, Empty, _OPERATOR)
 SET_PINNED = Method("operator.pin.v1", PinRequest, Empty, _OPERATOR)

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from cellcascade.generation.load_report import LoadReport
+from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.link.rpc import CallError
 from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.scores import HeadScore
@@ -118,6 +119,7 @@ class ScriptedFleet:
             int(asyncio.get_running_loop().time() * 1000),
             tuple(metrics[name] for name in COUNTER_NAMES),
             *(metrics[name] for name in ("generation", "generation_decisions", "generation_low_confidence")),
+            fleet_format=FLEET_FORMAT,
             replayed_rows=metrics["replayed"],
             replayed_low_confidence_increase=metrics["increase"],
             round_trip_ms=self.round_trips_ms.get(tower_id, 10),
@@ -133,4 +135,6 @@ class ScriptedFleet:
         numbers = filter(None, (release.rollback_target, release.released, release.canary, staged))
         loads = {number: self.get_load(machine_id, self._get_content(number)) for number in numbers}
         uptime_ms = int(asyncio.get_running_loop().time() * 1000)
-        return NodeReport(1, uptime_ms, (), loads=loads, worker_utilization_percents=(self.worker_percent,))
+        return NodeReport(
+            1, uptime_ms, (), loads=loads, worker_utilization_percents=(self.worker_percent,), fleet_format=FLEET_FORMAT
+        )

@@ -21,6 +21,7 @@ from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, ReadBack, Re
 from cellcascade.generation.operator_messages import PublishRequest
 from cellcascade.generation.quorum import Promise
 from cellcascade.generation.recovery_record import RecoveryRecord
+from cellcascade.generation.rollout import Rollout
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.storage.blob_ref import BlobRef
 
@@ -50,6 +51,8 @@ class Trial(NamedTuple):
     """The generation that the towers ran before, and that a rejection restores."""
     is_enforced: bool
     """Whether a failure rolls the generation back."""
+    wave_count: int = 0
+    """Each wave of a rollout is a trial of its own."""
 
 
 class QueuedImport(msgspec.Struct, frozen=True):
@@ -144,6 +147,12 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         """Return the generations that an operator's command needs, and that the core lacks."""
         return {*self.lost_generations, *self.release.pinned, self.interrupted_import or 0} - {0, *self.retained}
 
+    def get_open_rollout(self) -> Rollout | None:
+        """Return the rollout that is a shadow run, is in trial, or whose trial a recovery has interrupted."""
+        trial = self.get_trial()
+        numbers = self.release.get_shadow(), self.interrupted_import, trial and trial.generation
+        return rollout if (rollout := self.release.rollout) and rollout.generation in numbers else None
+
     def get_validation_schema(self) -> TrustedSchemaRef | None:
         named, rows = self.release.validation_schema, self.validation_rows
         return named if named and rows and named.rows_sha256 == rows.sha256 else None
@@ -182,6 +191,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             self.trial_baseline,
             *lineage_heads.values(),
             self.interrupted_import,
+            release.get_shadow(),
             *(key for key, baseline in unvalidated.items() if baseline),
             *unvalidated.values(),
             *release.pinned,
@@ -192,8 +202,10 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         recorded = {*required, *(old for key, old in self.failed_ancestors.items() if key in self.retained)}
         suspects = {key: old for key, old in self.suspect_ancestors.items() if key >= oldest_recent or key in required}
         suspects |= self._select_suspect_imports()
+        # Without its rollout, an interrupted import would go to all towers when the core commits it again.
+        rollout = release.get_rollout(release.get_shadow() or self.interrupted_import)
         return replace(
-            state._end_stage(head=number),
+            state._end_stage(head=number, rollout=rollout),
             retained=tuple(old for old in candidates if old in required),
             released_generations=tuple(old for old in released if old in required),
             history=tuple(item for item in records if item.generation >= oldest_recent or item.generation in recorded),
@@ -227,8 +239,9 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     def release_head(self, lineage: int, is_trial_enforced: bool = False) -> "CoreState":
         """Release the head, which belongs to `lineage`, to all towers."""
         head, earlier = self.release.head, self.released_generations
+        rollout = waves.add_last_wave() if (waves := self.release.get_rollout(head)) else self.release.rollout
         return replace(
-            self._end_stage(released=head, rollback_target=self.select_healthiest(earlier)),
+            self._end_stage(released=head, rollback_target=self.select_healthiest(earlier), rollout=rollout),
             released_generations=(*earlier, head),
             trial_baseline=(self.trial_baseline or self.release.released) if is_trial_enforced else None,
         ).set_lineage_head(lineage, head)
@@ -298,7 +311,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     def get_trial(self) -> Trial | None:
         release = self.release
         if generation := release.staged or release.canary:
-            return Trial(generation, "hubs" if release.staged else "canary", release.released, True)
+            wave_count = len(rollout.waves) if (rollout := release.get_rollout(generation)) else 0
+            return Trial(generation, "hubs" if release.staged else "canary", release.released, True, wave_count)
         if self.get_verdict(release.released) != "in_trial":
             return None
         if self.trial_baseline in self.retained:

@@ -71,10 +71,12 @@ async def continue_release(
     state = _restore_records(context, base, newest, released, newest.release.head if newest.history else own.head)
     interrupted = find_interrupted_import(base, newest.release, released)
     is_stage_open = interrupted != newest.interrupted_import or released == newest.interrupted_baseline
+    shadow = newest.release.get_shadow()
+    rollout = newest.release.get_rollout(shadow if shadow in state.retained else interrupted)
     state = replace(
         state,
         # The rollback then ends no stage, and continues the trial of `released`.
-        release=replace(state.release, released=released, staged=None, canary=None),
+        release=replace(state.release, released=released, staged=None, canary=None, rollout=rollout),
         trial_baseline=newest.trial_baseline if released == newest.release.released else None,
         unvalidated_imports=newest.unvalidated_imports,
         interrupted_import=interrupted,

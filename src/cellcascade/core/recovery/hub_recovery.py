@@ -68,7 +68,7 @@ class HubRecovery:
             state = merge_states(own, others, newest, stale.build_graph())
             state = self._enter_epoch(state, promise, epoch, is_intact=True)
             if stale.head:  # A head that is not released yet is not on a lost branch.
-                state = replace(state, recovered_release=replace(release, released=release.head))
+                state = replace(state, recovered_release=replace(release, released=release.head, rollout=None))
                 state = state.update_release(jumps=add_jump(release.jumps, release.head, epoch))
             await self._claim_epoch()
             await self._replica.commit_state(base, state.update_release())
@@ -147,7 +147,7 @@ class HubRecovery:
             ),
             retained=(),
             recovered=(),
-            recovered_release=replace(newest, released=released),
+            recovered_release=replace(newest, released=released, rollout=None),
             lineage_heads={},
             inexact_tips=(),
             ledger=None,
@@ -157,7 +157,7 @@ class HubRecovery:
         )
         in_trial = newest.recovery.list_generations() if newest.recovery else []
         named = {*release.pinned, *in_trial, newest.rollback_target, find_interrupted_import(base, newest, released)}
-        candidates = sorted(manifests.keys() & {*named, released} - set(kept))
+        candidates = sorted(manifests.keys() & {*named, released, newest.get_shadow()} - set(kept))
         fetched = [number for number in candidates if await self._fetcher.fetch_generation(manifests[number])]
         await self._fetcher.replicate_blobs(stale.record.version)
         base = await adopt_state(context, replica, base, stale, kept)
@@ -173,7 +173,9 @@ class HubRecovery:
         for machine_id, answer in self._survey.answers.items():
             numbers = {max(answer.generations, default=0), answer.served_generation}
             for release in map(self._survey.releases.__getitem__, answer.records.releases):
-                numbers.update((release.head, release.released, release.rollback_target or 0))
+                numbers.update(
+                    (release.head, release.released, release.rollback_target or 0, release.get_shadow() or 0)
+                )
                 numbers.update(release.recovery.list_generations() if release.recovery else ())
             for number in numbers:
                 holder_ids.setdefault(number, []).append(machine_id)

@@ -15,6 +15,7 @@ from cellcascade.core.policy.state import RESUMED_REQUEST_PREFIX, CoreState, Que
 from cellcascade.core.release.part_sources import check_part_sources, derive_provenance, find_replaced_manifest
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.trusted_rows import read_trusted_rows
+from cellcascade.core.release.waves import check_shadow_schema, plan_rollout
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
@@ -31,6 +32,7 @@ from cellcascade.errors import InputError
 from cellcascade.generation.manifest import EMPTY_LEDGER, Manifest
 from cellcascade.generation.model_store import load_model
 from cellcascade.generation.operator_messages import PUBLISH, ActionChanges, PublishProgress, PublishRequest
+from cellcascade.generation.rollout import Rollout
 from cellcascade.generation.schema_fetch import compute_schema_hash, read_schema
 from cellcascade.generation.transfer_time import check_model_sizes
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router
@@ -73,7 +75,7 @@ class Importer:
         self._is_waiting = False
         """Whether the job sleeps until a trial ends. Clearing it ends the job."""
         self._queue: asyncio.Queue[_Job] = asyncio.Queue(1)
-        router.add_handler(PUBLISH, self._handle_publish)
+        router.add_handler(PUBLISH, self.handle_publish)
 
     def is_importing(self) -> bool:
         return self._job is not None and not self._job.finished.is_set()
@@ -100,7 +102,7 @@ class Importer:
                 self._context.log.emit_event("import_failed", "warning", error=str(error))
             job.finished.set()
 
-    async def _handle_publish(self, peer: Peer, request: PublishRequest) -> PublishProgress:
+    async def handle_publish(self, peer: Peer, request: PublishRequest) -> PublishProgress:
         self._leadership.check_can_commit()
         if generation := (base := await self._replica.read_snapshot()).state.get_request_result(request.request_id):
             return PublishProgress(generation, action_changes=self._action_changes.get(request.request_id))
@@ -109,6 +111,8 @@ class Importer:
             if request.skip_canary or not (base.state.release.canary or base.state.release.staged):
                 check_part_sources(request, find_replaced_manifest(base))  # This saves the upload; the commit decides.
             _check_free_queue(self._replica.snapshot.state, request)
+            if request.plan and not self.is_importing():
+                await self._plan_rollout(base.state, request)  # Likewise.
             refs = await asyncio.to_thread(self._list_blobs, request)
             await self._replica.blobs.pin_import(request.request_id, refs)
             if missing := await self._replica.blobs.list_missing(refs):
@@ -159,6 +163,7 @@ class Importer:
                     await self._commit_pair(base, pair, request, operator_id)
             elif (queued := base.state.queued_import) is None:  # Only a queued import can be superseded.
                 if not request.request_id.startswith(RESUMED_REQUEST_PREFIX):
+                    _check_no_hold(base.state)
                     _check_unpaused_canary(base.state)
                 with contextlib.suppress(ConflictError):
                     await self._queue_import(base, request, operator_id)
@@ -202,9 +207,19 @@ class Importer:
         except ChildProcessError as error:  # The other site would fail likewise.
             raise InputError(f"the pair cannot be validated: {error}") from error
 
+    async def _plan_rollout(self, state: CoreState, request: PublishRequest) -> Rollout | None:
+        if request.plan:
+            self._releaser.check_rollouts_supported(state)
+        busy_ids = self._releaser.list_busy_towers() if request.plan else ()
+        return await asyncio.to_thread(plan_rollout, state, request, self._context.fleet, busy_ids)
+
     async def _commit_pair(self, base: Snapshot, pair: ModelPair, request: PublishRequest, operator_id: str) -> None:
         blobs, replaced = self._replica.blobs, find_replaced_manifest(base)
         check_part_sources(request, replaced)
+        rollout = await self._plan_rollout(base.state, request)
+        is_shadow = rollout is not None and rollout.is_shadow
+        if is_shadow and base.released:
+            check_shadow_schema(pair.schema, await read_schema(base.released, blobs.read_blob))
         if base.released and request.base_schema:
             schema = await read_schema(base.released, blobs.read_blob)
             if compute_schema_hash(schema) != request.base_schema and schema != pair.schema:
@@ -242,25 +257,33 @@ class Importer:
             transition: Transition = partial(CoreState.release_head, lineage=lineage)
         else:
             transition = self._releaser.plan_trial(lineage, compute_spec_ref(pair.hub.spec) != base.released.hub.spec)
-        options = " --skip-validation" * request.skip_validation + " --skip-canary" * request.skip_canary
+
+        def release_generation(state: CoreState) -> CoreState:
+            state = state.update_release(rollout=rollout)
+            if rollout and is_shadow:
+                return state.update_record(
+                    lineage, verdict="withheld", reason=f"shadow run on {rollout.waves[0].selector}"
+                )
+            return transition(state)
+
         successor = Successor(
             kind="import",
-            cause=f"publish{options} by {operator_id}",
+            cause=f"{_describe_command(request)} by {operator_id}",
             lineage=lineage,
             pair=pair,
             weights_parent=repeated,
             ledger=ledger,
             samples=samples,
-            release_generation=transition,
+            release_generation=release_generation,
             request_id=request.request_id,
             provenance=derive_provenance(
                 request, replaced, lineage, has_same_schema=await self._has_schema(replaced, pair.schema)
             ),
         )
-        state = self._releaser.close_record(base).state
+        state = self._releaser.add_current_scores(base.state) if is_shadow else self._releaser.close_record(base).state
         if request.skip_canary and (queued := state.queued_import):
             state = replace(state, queued_import=None, superseded_request_id=queued.request.request_id)
-        if not is_validated or base.is_comparison_deferred(state.release.released):
+        if not is_shadow and (not is_validated or base.is_comparison_deferred(state.release.released)):
             baseline = None if request.skip_canary else state.trial_baseline or state.release.released or None
             state = replace(state, unvalidated_imports=state.unvalidated_imports | {state.next_generation: baseline})
             if state.suspect_ancestors.get(state.release.released) in state.unvalidated_imports:
@@ -305,14 +328,35 @@ def _validate_pair(
     return is_validated, complete_fallback_models(pair, recent.rows, trusted_rows).gates, changes
 
 
+def _describe_command(request: PublishRequest) -> str:
+    if request.promoted_shadow:
+        return f"promote of generation {request.promoted_shadow}"
+    options = {"--skip-validation": request.skip_validation, "--skip-canary": request.skip_canary}
+    if plan := request.plan:
+        options |= {
+            f"--{'shadow' if plan.is_shadow else 'canary'} {plan.selector}": bool(plan.selector),
+            "--hold": plan.is_held,
+        }
+    return " ".join(["publish", *(name for name, is_set in options.items() if is_set)])
+
+
 def _check_free_queue(state: CoreState, request: PublishRequest) -> None:
     """The state holds one waiting import. A second one would neither outlast its command nor be superseded."""
-    if (queued := state.queued_import) and queued.request != request and not request.skip_canary:
+    queued = state.queued_import
+    if request.skip_canary or (queued and queued.request == request) or state.get_request_result(request.request_id):
+        return
+    _check_no_hold(state)
+    if queued:
         _check_unpaused_canary(state)
         raise InputError(
             f"an import by {queued.operator_id} already waits for a trial; "
             "publish again once it has committed, or supersede it with --skip-canary"
         )
+
+
+def _check_no_hold(state: CoreState) -> None:
+    if (rollout := state.get_open_rollout()) and rollout.is_held:
+        raise InputError(f"generation {rollout.generation} is held; `promote` it or roll it back first")
 
 
 def _check_unpaused_canary(state: CoreState) -> None:

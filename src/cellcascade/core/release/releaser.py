@@ -25,7 +25,11 @@ from cellcascade.core.release.trial import (
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica, Transition
 from cellcascade.core.store.snapshot import Snapshot
-from cellcascade.generation.history import TrialProgress, Verdict
+from cellcascade.errors import InputError
+from cellcascade.generation.history import RolloutProgress, TrialProgress, Verdict, WaveProgress
+from cellcascade.generation.manifest import FLEET_FORMAT
+from cellcascade.generation.operator_messages import UPGRADE_INCOMPLETE
+from cellcascade.generation.rollout import Rollout
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.record_file import read_dispensable_record, write_record
 
@@ -88,6 +92,8 @@ class Releaser:
             return None
         if state.paused and trial.stage == "canary":
             awaited = "`cellcascade resume`"
+        elif (rollout := state.release.get_rollout(trial.generation)) and rollout.has_passed:
+            awaited = "`cellcascade promote`"
         elif self._is_blind():
             awaited = "reports from the hubs"
         elif math.isfinite(self._passed_since_s):
@@ -96,6 +102,33 @@ class Releaser:
             awaited = f"more evidence: {evidence.description}"
         counts = evidence.node_count, evidence.passed_count, evidence.failed_count
         return TrialProgress(trial.generation, trial.stage, self._clock.age_s, *counts, awaited)
+
+    def get_rollout_progress(self, state: CoreState) -> RolloutProgress | None:
+        """`state` is a result of `add_current_scores`."""
+        if (rollout := state.get_open_rollout()) is None:
+            return None
+        progress, record = (
+            RolloutProgress(rollout.generation, "shadow", rollout.is_held, ()),
+            state.get_record(rollout.generation),
+        )
+        if rollout.is_shadow:
+            return replace(progress, shadow=record and record.shadow)
+        *earlier, last = rollout.waves
+        remaining_count = max(len(self._context.fleet.towers) - sum(wave.tower_count for wave in earlier), 0)
+        waves = [WaveProgress(wave.selector, wave.tower_count, True) for wave in earlier]
+        has_passed = rollout.has_passed and rollout.generation != state.interrupted_import
+        waves.append(WaveProgress(last.selector, last.tower_count or remaining_count, has_passed))
+        if rollout.generation == state.interrupted_import:
+            return replace(progress, state="restarting", waves=tuple(waves))
+        return replace(progress, state="held" if has_passed else "checking", waves=tuple(waves))
+
+    def check_rollouts_supported(self, state: CoreState) -> None:
+        """Raise InputError while a node of release 0.4.3, which would ignore a rollout, is in the fleet."""
+        older_ids = [
+            key for key, node in self._status.get_connected_nodes().items() if node.fleet_format < FLEET_FORMAT
+        ]
+        if older_ids or state.release.fleet_format < FLEET_FORMAT:
+            raise InputError(UPGRADE_INCOMPLETE + (f", such as {min(older_ids)}" if older_ids else ""))
 
     def is_holding_rounds(self, state: CoreState) -> bool:
         """Return whether the next learned generation must wait for the current trial."""
@@ -125,12 +158,14 @@ class Releaser:
 
     def plan_trial(self, lineage: int, has_new_hub_model: bool) -> Transition:
         """Return the transition that starts the first stage for which the fleet has nodes."""
-        fleet, serving_ids = self._context.fleet, self._list_busy_towers()
+        fleet, serving_ids = self._context.fleet, self.list_busy_towers()
         machine_ids = self._select_machines() if has_new_hub_model else ()
 
         def start_stage(state: CoreState) -> CoreState:
             if machine_ids:
                 return state.update_release(staged=state.release.head, staged_machine_ids=machine_ids)
+            if state.release.get_rollout(state.release.head):
+                return state.update_release(staged=None, staged_machine_ids=(), canary=state.release.head)
             if selection.count_canaries(fleet):
                 return selection.start_canary_stage(state, fleet, serving_ids)
             return state.release_head(lineage, is_trial_enforced=True)
@@ -158,7 +193,13 @@ class Releaser:
         elif evidence.result == "failed" and trial.is_enforced:
             await self._roll_back(base, evaluator, "rejected", evidence.description)
         elif evidence.result == "failed" or self._has_passed(evaluator):
-            if trial.stage != "canary" or not base.state.paused:
+            if (
+                trial.stage == "canary"
+                and (rollout := base.state.release.get_rollout(trial.generation))
+                and rollout.is_held
+            ):
+                await self._hold_wave(base, evaluator, rollout)
+            elif trial.stage != "canary" or not base.state.paused:
                 await self._finish_stage(base, evaluator)
         elif trial.stage == "canary" and evaluator.manifest.kind == "learned":
             if self._is_idle() or self._has_timed_out():
@@ -183,6 +224,8 @@ class Releaser:
             self._evaluator = TrialEvaluator(history, base, fleet, baseline)
             self._passed_since_s, self._clock = math.inf, _TrialClock(now_s)
         evaluator, clock = self._evaluator, self._clock
+        if (rollout := base.state.release.get_rollout(trial.generation)) and rollout.has_passed:
+            evaluator.history.passed_description = evaluator.history.passed_description or "the wave has passed"
         evidence = self._evidence = evaluator.evaluate_reports(fleet, base.state.release, reports, now_s, clock.age_s)
         self._status.watched_ids = evaluator.watched_ids
         # A pause does not stop the timeout of a generation that may have crashed its canaries.
@@ -226,7 +269,7 @@ class Releaser:
             machine_ids = self._select_machines() if evidence.result == "split" else ()
             is_changed = machine_ids not in ((), release.staged_machine_ids)
             return state.update_release(staged_machine_ids=machine_ids) if is_changed else None
-        if evaluator.history.passed_description:
+        if evaluator.history.passed_description or evaluator.trial.wave_count:
             return None
         is_stalled = (
             evidence.result == "pending"
@@ -241,9 +284,16 @@ class Releaser:
         lacks_towers = evidence.node_count < min(2, selection.count_canaries(fleet))
         if evidence.can_add_tower and (evidence.result == "split" or is_stalled or lacks_decisions or lacks_towers):
             guest_ids = {key for key, node in self._status.get_connected_nodes().items() if is_unanswered_guest(node)}
-            rank_limit = selection.find_wider_rank_limit(release, fleet, self._list_busy_towers(), guest_ids)
+            rank_limit = selection.find_wider_rank_limit(release, fleet, self.list_busy_towers(), guest_ids)
             return state.update_release(canary_rank_limit=rank_limit) if rank_limit else None
         return None
+
+    async def _hold_wave(self, base: Snapshot, evaluator: TrialEvaluator, rollout: Rollout) -> None:
+        """Commit that the wave has passed. It then has no timeout, but its checks continue."""
+        if not rollout.has_passed:
+            state = base.state.update_record(rollout.generation, reason=self._evidence.description)
+            await self._replica.commit_state(base, state.update_release(rollout=replace(rollout, has_passed=True)))
+            self._log_verdict(evaluator, "passed", self._evidence.description)
 
     async def _finish_stage(self, base: Snapshot, evaluator: TrialEvaluator) -> None:
         manifest, stage, state = evaluator.manifest, evaluator.trial.stage, base.state
@@ -258,7 +308,7 @@ class Releaser:
         self._log_verdict(evaluator, self._evidence.result, self._evidence.description)
 
     async def _roll_back(self, base: Snapshot, evaluator: TrialEvaluator, verdict: Verdict, reason: str) -> None:
-        generation, _, baseline, _ = evaluator.trial
+        generation, baseline = evaluator.trial.generation, evaluator.trial.baseline
         assert baseline is not None, f"the enforced trial of generation {generation} has no baseline"
         state = self.add_current_scores(base.state).update_record(generation, verdict=verdict, reason=reason)
         if verdict == "withheld":  # The next round builds on it, so its updates reach the towers after the next trial.
@@ -311,7 +361,7 @@ class Releaser:
     def _select_machines(self) -> tuple[str, ...]:
         return selection.select_staged_machines(self._context.fleet, self._status.get_connected_nodes())
 
-    def _list_busy_towers(self) -> set[str]:
+    def list_busy_towers(self) -> set[str]:
         """Return the busier half of the towers with traffic. The others may take minutes to supply enough evidence."""
         nodes = self._status.get_connected_nodes().items()
         rates = {key: node.requests_per_s for key, node in nodes if node.is_serving and not is_unanswered_guest(node)}

@@ -81,6 +81,7 @@ async def commit_rollback(
             state = msgspec.structs.replace(state, trial_baseline=base.state.trial_baseline)
         if request_id is not None:  # No automatic rollback may override the operator's choice.
             state = msgspec.structs.replace(state, unvalidated_imports=dict.fromkeys(state.unvalidated_imports))
+            state = state.update_release(rollout=None)
         if lineage_head is not None:
             state = state.set_lineage_head(lineage, lineage_head)
         if record and record.verdict in ("healthy", "unhealthy"):

@@ -4,6 +4,7 @@ Each node passes or fails by itself and has one vote, so a node with extreme cou
 Only the misses that hub machines cause are also weighted by traffic.
 """
 
+import itertools
 import math
 import statistics
 from collections import defaultdict
@@ -18,7 +19,8 @@ from cellcascade.core.policy.state import Trial
 from cellcascade.core.release import checks
 from cellcascade.core.release.baseline import Baseline
 from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, ControlGroup, TowerCheck
-from cellcascade.core.release.selection import MAX_EXTRA_CANARY_COUNT, count_canaries, rank_towers
+from cellcascade.core.release.groups import divide_towers
+from cellcascade.core.release.selection import MAX_EXTRA_CANARY_COUNT, count_canaries
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.generation.manifest import Release
 from cellcascade.model.spec import DecisionType
@@ -28,6 +30,8 @@ from cellcascade.telemetry.node_reports import NodeReports
 
 MAX_GROUP_SIZE = 100
 """A larger group of trial or control towers is sampled, which bounds the time of one evaluation."""
+LABEL_SAMPLE_SIZE = 9
+"""The towers that vote for one value of a label, or for one earlier wave."""
 MIN_CONTROL_COUNT = 3
 MAX_ERROR_INCREASE = 0.01
 MAX_ERROR_TOWER_SHARE = 0.2
@@ -102,10 +106,12 @@ class TrialHistory(msgspec.Struct):
     format_version: Literal[1] = 1
     passed_description: str | None = None
     """The evidence on which the `canary` stage has passed. Only a failure can then change its result."""
+    group_member_ids: set[str] = set()
+    """The towers that have voted for a group."""
 
     def count_entries(self) -> int:
-        id_count = sum(map(len, (self.member_ids, self.avalanche_ids, self.degraded_hub_member_ids)))
-        return id_count + (self.passed_description is not None)
+        id_sets = self.member_ids, self.avalanche_ids, self.degraded_hub_member_ids, self.group_member_ids
+        return sum(map(len, id_sets)) + (self.passed_description is not None)
 
 
 class TrialEvaluator:
@@ -116,7 +122,8 @@ class TrialEvaluator:
         self.manifest = snapshot.manifests[trial.generation]
         self.tower_count = len(fleet.towers)
         self.baseline = Baseline(snapshot, trial, baseline)
-        self._ranks = rank_towers(fleet, trial.generation + snapshot.state.release.canary_salt)
+        has_groups = not self.baseline.is_learned_step  # Otherwise false labels in one region would stop all learning.
+        self._ranks, self._groups = divide_towers(fleet, snapshot.state.release, trial.generation, has_groups)
         self._has_new_hub_model = not self.baseline.is_learned_step and not (
             self.baseline.manifest and self.baseline.manifest.hub.spec == self.manifest.hub.spec
         )
@@ -138,17 +145,19 @@ class TrialEvaluator:
         hub_evidence = self._evaluate_machines(fleet, machines, reports)
         if self.trial.stage == "hubs" or hub_evidence.result == "failed":
             return hub_evidence
-        towers, controls = self._select_towers(release, reports)
+        towers, controls, groups = self._select_towers(release, reports)
         history = self.history
         history.member_ids.update(towers)
+        history.group_member_ids.update(*groups.values())
         low_confidence = checks.LowConfidenceCheck(
             "low-confidence share",
             fleet.release.canary_max_increase,
             calibrated_share=fleet.learning.escalation_share,
             has_predecessor=self.baseline.manifest is not None,
         )
-        active = {key: tower for key, tower in towers.items() if tower.generation == self.trial.generation}
-        compared = {key: self.baseline.select_reports(tower) for key, tower in active.items()}
+        active = self._select_active(towers)
+        sampled = self._select_active({key: reports[key] for key in itertools.chain(towers, *groups.values())})
+        compared = {key: self.baseline.select_reports(tower) for key, tower in sampled.items()}
         if 2 * len(active) <= len(towers) or not self._control_starts:
             oldest_s = now_s - DISCONNECT_INTERVAL_COUNT * fleet.telemetry.report_interval_s
             # The report of a tower that was not watched may be much older than the activation.
@@ -158,17 +167,16 @@ class TrialEvaluator:
             live_ids = {machine_id for machine_id, machine in machines.items() if machine.received_s > oldest_s}
             history.avalanche_ids.update(key for key, tower in compared.items() if low_confidence.has_risen(tower))
             history.degraded_hub_member_ids.update(
-                key for key in active if any(item.id not in live_ids for item in fleet.get_hub(key).machines)
+                key for key in compared if any(item.id not in live_ids for item in fleet.get_hub(key).machines)
             )
-        regressions: dict[TowerCheck, dict[str, tuple[float, float]]] = defaultdict(dict)
+        all_regressions: dict[TowerCheck, dict[str, tuple[float, float]]] = defaultdict(dict)
         exempt_ids = self._list_escalation_checks(machines)
         for check in (*self._list_request_checks(), low_confidence, *exempt_ids):
             control = self._measure_controls(check, reports)
-            for key in active.keys() - exempt_ids.get(check, ()):
+            for key in compared.keys() - exempt_ids.get(check, ()):
                 if regression := check.find_regression(compared[key], control):
-                    regressions[check][key] = regression
-        failed_ids = {tower_id for by_tower in regressions.values() for tower_id in by_tower}
-        passed = {key: active[key] for key in active if key not in failed_ids and self._can_pass(compared[key])}
+                    all_regressions[check][key] = regression
+        regressions, failed_ids, passed = self._collect_votes(active, compared, all_regressions)
         lost_count = self._count_lost_members(fleet, history.member_ids, reports)
         stuck_count = _count_stuck_towers(fleet, [towers[key] for key in towers.keys() - active.keys()], age_s)
         self.traffic_start_s = min(self.traffic_start_s, now_s) if towers else math.inf
@@ -179,10 +187,10 @@ class TrialEvaluator:
                 failure, is_failure_open = None, True
         if self._has_new_hub_model:
             failure = failure or _find_weighted_failure(fleet, regressions, active, machines)
-        failure = failure or _find_pooled_cost_failure(compared.values(), self._tower_deviation)
+        failure = failure or _find_pooled_cost_failure([compared[key] for key in active], self._tower_deviation)
         silent_count = sum(key not in reports and key in fleet.towers_by_id for key in history.member_ids)
         evidence = self._count_votes(len(towers), lost_count, passed, len(failed_ids), failure)
-        return evidence._replace(
+        evidence = evidence._replace(
             result="pending" if is_failure_open and not failure else evidence.result,
             lost_count=lost_count,
             unreachable_count=silent_count - lost_count,
@@ -190,6 +198,55 @@ class TrialEvaluator:
             is_transferring=hub_evidence.is_transferring or any(map(_is_transferring, towers.values())),
             is_rollout_stuck=bool(towers or lost_count) and not active,
             can_add_tower=self._can_add_tower(fleet, towers, failed_ids | passed.keys(), reports),
+        )
+        for name, group in groups.items():
+            lost_ids = history.group_member_ids.intersection(key for _, key in self._groups[name])
+            lost_count = self._count_lost_members(fleet, lost_ids, reports)
+            vote = self._evaluate_group(fleet, group, lost_count, compared, all_regressions, age_s)
+            evidence = _add_group_vote(evidence, name, vote)
+        return evidence
+
+    def _select_active(self, towers: Reports) -> Reports:
+        return {key: tower for key, tower in towers.items() if tower.generation == self.trial.generation}
+
+    def _collect_votes(
+        self, active: Reports, compared: Mapping[str, checks.TrialReports], all_regressions: Regressions
+    ) -> tuple[Regressions, set[str], Reports]:
+        """Return the regressions of the towers `active`, the IDs of those that have failed, and those that pass."""
+        regressions = {
+            check: {key: by_tower[key] for key in by_tower.keys() & active.keys()}
+            for check, by_tower in all_regressions.items()
+        }
+        failed_ids = {tower_id for by_tower in regressions.values() for tower_id in by_tower}
+        passed = {key: active[key] for key in active if key not in failed_ids and self._can_pass(compared[key])}
+        return regressions, failed_ids, passed
+
+    def _evaluate_group(
+        self,
+        fleet: Fleet,
+        towers: Reports,
+        lost_count: int,
+        compared: Mapping[str, checks.TrialReports],
+        all_regressions: Regressions,
+        age_s: float,
+    ) -> Evidence:
+        """A group is pending while more votes can fail it, or while most of its towers may have crashed."""
+        active = self._select_active(towers)
+        regressions, failed_ids, passed = self._collect_votes(active, compared, all_regressions)
+        inactive = [towers[key] for key in towers.keys() - active.keys()]
+        voter_count = len(towers) - (stuck_count := _count_stuck_towers(fleet, inactive, age_s))
+        if len(towers) >= 2 and (
+            failure := _find_failed_vote(regressions, len(towers), stuck_count)
+            or _find_pooled_cost_failure([compared[key] for key in active], CANARY_COST_DEVIATION)
+        ):
+            return Evidence("failed", failure)
+        is_open = voter_count >= max(2, 2 * len(passed)) and len(passed) + len(failed_ids) < voter_count
+        is_lost = lost_count > max(1, len(active))
+        return Evidence(
+            "pending" if is_open or is_lost else "passed",
+            f"{len(passed)} of {len(towers)} towers with traffic have passed, and {lost_count} have disconnected",
+            is_transferring=any(map(_is_transferring, inactive)),
+            is_rollout_stuck=is_lost and not active,
         )
 
     def _evaluate_machines(self, fleet: Fleet, machines: Reports, reports: Reports) -> Evidence:
@@ -244,8 +301,8 @@ class TrialEvaluator:
     def _get_baseline_number(self) -> int:
         return self.baseline.manifest.number if self.baseline.manifest else 0
 
-    def _select_towers(self, release: Release, reports: Reports) -> tuple[Reports, dict[str, NodeReports]]:
-        """Return the connected towers with traffic to which `release` assigns the generation, and the others."""
+    def _select_towers(self, release: Release, reports: Reports) -> tuple[Reports, Reports, dict[str, Reports]]:
+        """Sample the connected towers with traffic: those of the stage, the controls, and those of each group."""
         towers: dict[str, NodeReports] = {}
         controls: dict[str, NodeReports] = {}
         for rank, tower_id in self._ranks:
@@ -256,14 +313,21 @@ class TrialEvaluator:
                     break
         first_ranks = self._ranks[: 2 * MAX_GROUP_SIZE]
         assigned_ids = (key for rank, key in first_ranks if release.canary is None or rank < release.canary_rank_limit)
-        self.watched_ids = {*towers, *controls, *assigned_ids}
+        samples = [towers]
+        for ranks in self._groups.values():
+            tower_ids = (key for rank, key in ranks if release.canary is None or rank < release.canary_rank_limit)
+            serving_ids = (key for key in tower_ids if key in reports and self._has_traffic(reports[key]))
+            samples.append({key: reports[key] for key in itertools.islice(serving_ids, LABEL_SAMPLE_SIZE)})
+        self.watched_ids = {*controls, *assigned_ids}.union(*samples)
         # A standby hub may be too distant or too busy for its guests. The other towers then judge the hub model.
         if self._has_new_hub_model and any(
             (tower := reports.get(tower_id)) and not tower.is_parent_standby and tower.is_serving
             for _, tower_id in self._ranks
         ):
-            towers = {key: tower for key, tower in towers.items() if not is_unanswered_guest(tower)}
-        return towers, controls
+            samples = [
+                {key: item for key, item in sample.items() if not is_unanswered_guest(item)} for sample in samples
+            ]
+        return samples[0], controls, dict(zip(self._groups, samples[1:], strict=True))
 
     def _count_unreported_towers(self, fleet: Fleet, release: Release, reports: Reports, towers: Reports) -> int:
         """Count the trial's connected towers that seem idle, but whose newest report may precede the traffic."""
@@ -392,6 +456,18 @@ class TrialEvaluator:
 def is_unanswered_guest(tower: NodeReports) -> bool:
     """Return whether the tower reports through a standby hub that answers few of its rows."""
     return tower.is_parent_standby and _UNANSWERED.measure_generation(tower).mean >= MAX_OUTAGE_INCREASE
+
+
+def _add_group_vote(evidence: Evidence, name: str, vote: Evidence) -> Evidence:
+    """A group can fail the stage, or keep it from passing."""
+    if evidence.result == "failed" or vote.result == "passed":
+        return evidence
+    if vote.result == "failed" or evidence.result == "passed":
+        evidence = evidence._replace(result=vote.result, description=f"in {name}, {vote.description}")
+    return evidence._replace(
+        is_transferring=evidence.is_transferring or vote.is_transferring,
+        is_rollout_stuck=evidence.is_rollout_stuck or vote.is_rollout_stuck,
+    )
 
 
 def _count_stuck_towers(fleet: Fleet, inactive: Iterable[NodeReports], age_s: float) -> int:

@@ -1,0 +1,93 @@
+"""Resolves the selectors of an operator's commands into the waves of a rollout. This module does no I/O."""
+
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from cellcascade.config.fleet import Fleet
+from cellcascade.config.labels import select_towers
+from cellcascade.core.policy.state import RESUMED_REQUEST_PREFIX, CoreState
+from cellcascade.core.release.selection import count_canaries, rank_towers
+from cellcascade.errors import InputError
+from cellcascade.generation.operator_messages import PublishRequest
+from cellcascade.generation.rollout import CANARIES, Rollout, TowerSet, Wave, build_tower_set
+from cellcascade.model.schema import Schema
+
+MAX_WAVE_COUNT = 16
+MAX_SHADOW_TOWER_COUNT = 256
+"""More towers would not narrow the result's interval enough to pay for their downloads and reports."""
+
+
+def plan_rollout(state: CoreState, request: PublishRequest, fleet: Fleet, busy_ids: Collection[str]) -> Rollout | None:
+    """Return the rollout of the import `request` if it is the next generation of `state`, or raise InputError."""
+    number = state.next_generation
+    if request.request_id.startswith(RESUMED_REQUEST_PREFIX):
+        rollout = state.release.get_rollout(state.interrupted_import)
+        return replace(rollout, generation=number, has_passed=False) if rollout and not rollout.is_complete else None
+    if request.promoted_shadow and request.promoted_shadow != state.release.get_shadow():
+        raise InputError(f"a later command has ended the shadow run of generation {request.promoted_shadow}")
+    if not (plan := request.plan):
+        return None
+    if request.skip_canary or not state.release.released:
+        raise InputError("--canary, --hold and --shadow need a released generation, and exclude --skip-canary")
+    ranked_ids = [tower_id for _, tower_id in rank_towers(fleet, number)]
+    ranked_ids.sort(key=lambda tower_id: tower_id not in busy_ids)
+    if plan.selector == CANARIES:
+        if not (tower_ids := set(ranked_ids[: count_canaries(fleet)])):
+            raise InputError("release.canary_share selects no tower of this fleet; name the towers with a selector")
+    else:
+        tower_ids = _select_tower_ids(fleet, plan.selector)
+        if plan.is_shadow:
+            tower_ids = set([key for key in ranked_ids if key in tower_ids][:MAX_SHADOW_TOWER_COUNT])
+    return Rollout(
+        generation=number,
+        first_generation=number,
+        waves=(Wave(plan.selector, len(tower_ids)),),
+        towers=build_tower_set(tower_ids, fleet.towers_by_id),
+        is_held=plan.is_held and not plan.is_shadow,
+        is_shadow=plan.is_shadow,
+    )
+
+
+def check_shadow_schema(schema: Schema, served: Schema) -> None:
+    """Raise InputError unless the live rows and outcomes, which have the schema `served`, also have `schema`."""
+    served_classes = {output.name: output.class_names for output in served.outputs}
+    has_same_classes = all(
+        served_classes.get(item.name, item.class_names) == item.class_names for item in schema.outputs
+    )
+    if schema.inputs != served.inputs or not has_same_classes:
+        raise InputError("--shadow needs the inputs and the classes of the released generation; use --canary --hold")
+
+
+def add_wave(rollout: Rollout, selector: str, fleet: Fleet) -> Rollout:
+    if len(rollout.waves) >= MAX_WAVE_COUNT:
+        raise InputError(f"a rollout has at most {MAX_WAVE_COUNT} waves before `promote` without a selector")
+    earlier_ids = list_members(rollout.towers, fleet)
+    if not (added_ids := _select_tower_ids(fleet, selector) - earlier_ids):
+        raise InputError(f"every tower with {selector} is in an earlier wave of generation {rollout.generation}")
+    towers = build_tower_set(earlier_ids | added_ids, fleet.towers_by_id)
+    return replace(rollout, waves=(*rollout.waves, Wave(selector, len(added_ids))), towers=towers, has_passed=False)
+
+
+def list_members(towers: TowerSet, fleet: Fleet) -> set[str]:
+    return {tower_id for tower_id in fleet.towers_by_id if tower_id in towers}
+
+
+def split_waves(rollout: Rollout, fleet: Fleet) -> tuple[dict[str, set[str]], set[str]]:
+    """Return the towers of the earlier waves by selector, and those of the last wave.
+
+    This uses the current labels. A change of them affects only which towers vote together.
+    """
+    remaining_ids = set(fleet.towers_by_id) if rollout.is_complete else list_members(rollout.towers, fleet)
+    all_ids, earlier = set(remaining_ids), dict[str, set[str]]()
+    for selector in dict.fromkeys(wave.selector for wave in rollout.waves[:-1] if wave.selector != CANARIES):
+        towers = [fleet.towers_by_id[key] for key in remaining_ids]
+        earlier[selector] = {tower.id for tower in select_towers(towers, selector, is_strict=False)}
+        remaining_ids -= earlier[selector]
+    return earlier, remaining_ids or all_ids
+
+
+def _select_tower_ids(fleet: Fleet, selector: str) -> set[str]:
+    if not (towers := select_towers(fleet.towers, selector)):
+        raise InputError(f"no tower meets every condition of {selector}")
+    return {tower.id for tower in towers}

@@ -212,7 +212,7 @@ class Authority:
         self,
         directory: Path,
         node_id: str,
-        role: Role,
+        role: str,
         validity_days: int = DEFAULT_VALIDITY_DAYS,
         *,
         is_site: bool = False,
@@ -220,14 +220,17 @@ class Authority:
         serial: str | None = None,
         revocation_count: int = 0,
     ) -> str:
-        """Create or renew the credentials in `directory`, and return the certificate's serial number."""
+        """Create or renew the credentials in `directory`, and return the certificate's serial number.
+
+        `role` is the organizational unit: a Role, or a key of OPERATOR_UNITS.
+        """
         check_node_id(node_id)
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if role in (Role.HUB, Role.CORE):
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
         identity_path = directory / IDENTITY_FILE
         key = read_key_file(identity_path, _decode_key) if keep_key else ec.generate_private_key(ec.SECP256R1())
-        attributes = {NameOID.ORGANIZATIONAL_UNIT_NAME: role.value, NameOID.COMMON_NAME: node_id}
+        attributes = {NameOID.ORGANIZATIONAL_UNIT_NAME: str(role), NameOID.COMMON_NAME: node_id}
         if revocation_count:
             attributes[NameOID.GENERATION_QUALIFIER] = str(revocation_count)
         subject = x509.Name([x509.NameAttribute(oid, value) for oid, value in attributes.items()])

@@ -41,6 +41,7 @@ from cellcascade.config.migration import migrate_settings
 from cellcascade.errors import InputError
 from cellcascade.link.identity.credentials import (
     IDENTITY_FILE,
+    OPERATOR_UNITS,
     format_group_serial,
     format_serial,
     get_common_name,
@@ -49,6 +50,7 @@ from cellcascade.link.identity.credentials import (
     read_key_file,
     replace_certificate,
 )
+from cellcascade.link.rpc import OperatorRole
 from cellcascade.settings.encoding import encode_fleet
 from cellcascade.settings.messages import IssuedCertificate
 from cellcascade.storage.file_disk import FileDisk
@@ -112,7 +114,7 @@ def _check_whole_fleet(fleet: Fleet) -> None:
 
 
 def _describe_certificate(certificate: x509.Certificate) -> IssuedCertificate:
-    role = Role(str(certificate.subject.get_attributes_for_oid(x509.NameOID.ORGANIZATIONAL_UNIT_NAME)[0].value))
+    role = str(certificate.subject.get_attributes_for_oid(x509.NameOID.ORGANIZATIONAL_UNIT_NAME)[0].value)
     holder_id, expiry = get_common_name(certificate.subject), certificate.not_valid_after_utc
     return IssuedCertificate(
         holder_id, role, format_serial(certificate), expiry, revocation_count=get_revocation_count(certificate)
@@ -197,7 +199,7 @@ class Deployment:
         newest = self._get_newest_records().get(tower_id)
         if tower_id in self.fleet.towers_by_id:
             self.change_towers({tower_id: None})
-        elif newest and newest.role is Role.TOWER and self.fleet.get_role(tower_id) is None:  # The call is repeated.
+        elif newest and newest.role == Role.TOWER and self.fleet.get_role(tower_id) is None:  # The call is repeated.
             self.revoke_credentials(tower_id)
         else:
             raise InputError(f"{self.fleet_path} has no tower {tower_id!r}")
@@ -261,13 +263,16 @@ class Deployment:
             self._add_revocations(document, self._list_serials(hosts.keys()))
         self.renew_credentials(list(hosts))
 
-    def add_operator(self, operator_id: str, may_exist: bool = False) -> None:
+    def add_operator(
+        self, operator_id: str, may_exist: bool = False, role: OperatorRole = OperatorRole.ADMINISTRATOR
+    ) -> None:
         """With `may_exist`, an existing operator keeps its unrevoked certificate."""
-        if may_exist and self._get_roles().get(operator_id) is Role.OPERATOR and self.read_certificates([operator_id]):
+        unit = next(key for key, value in OPERATOR_UNITS.items() if value is role)
+        if may_exist and self._get_roles().get(operator_id) == unit and self.read_certificates([operator_id]):
             self.new_key_paths.append(self._credentials_directory / operator_id)
             return
         self._check_unused([operator_id])
-        self._issue_credentials({operator_id: Role.OPERATOR}, DEFAULT_VALIDITY_DAYS, replace_keys=True)
+        self._issue_credentials({operator_id: unit}, DEFAULT_VALIDITY_DAYS, replace_keys=True)
 
     def revoke_credentials(self, holder_id: str) -> None:
         """Revoke every certificate that the node or operator `holder_id` was ever issued."""
@@ -521,7 +526,7 @@ class Deployment:
         self.fleet = fleet
         self.split_fleet()
 
-    def _issue_credentials(self, roles: dict[str, Role], validity_days: int, replace_keys: bool) -> None:
+    def _issue_credentials(self, roles: dict[str, str], validity_days: int, replace_keys: bool) -> None:
         expiry = datetime.now(UTC) + timedelta(days=validity_days)
         root = self._credentials_directory
         if replace_keys:
@@ -589,9 +594,9 @@ class Deployment:
             format_group_serial(key, count) for key in counts.keys() & holder_ids for count in range(counts[key] + 1)
         ]
 
-    def _get_roles(self) -> dict[str, Role]:
+    def _get_roles(self) -> dict[str, str]:
         return (
-            {key: record.role for key, record in self._get_newest_records().items() if record.role is Role.OPERATOR}
+            {key: record.role for key, record in self._get_newest_records().items() if record.role in OPERATOR_UNITS}
             | dict.fromkeys(self.fleet.cores_by_id, Role.CORE)
             | dict.fromkeys(self.fleet.machines_by_id, Role.HUB)
             | dict.fromkeys(self.fleet.towers_by_id, Role.TOWER)
@@ -602,4 +607,4 @@ class Deployment:
         for holder_id in holder_ids:
             check_node_id(holder_id)
             if role := roles.get(holder_id):
-                raise InputError(f"the ID {holder_id!r} is already in use, with role {role}")
+                raise InputError(f"the ID {holder_id!r} is already in use, with role {OPERATOR_UNITS.get(role, role)}")

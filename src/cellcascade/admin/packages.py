@@ -1,7 +1,7 @@
 """Builds the signed settings of the core, of each hub's machines and of each hub's towers."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Sequence, Set
 from datetime import timedelta
 
 from cryptography.hazmat.primitives.serialization import Encoding
@@ -11,7 +11,7 @@ from cellcascade.admin.deployment import Deployment, extract_hub_part
 from cellcascade.config.fleet import Fleet, Hub, Role, Tower
 from cellcascade.errors import InputError
 from cellcascade.link.datagram.frames import MAX_MESSAGE_BYTES
-from cellcascade.link.identity.credentials import format_serial
+from cellcascade.link.identity.credentials import OPERATOR_UNITS, format_serial
 from cellcascade.settings.encoding import encode_fleet, sign_settings
 from cellcascade.settings.messages import IssuedCertificate, Package, Settings
 
@@ -55,7 +55,7 @@ def build_packages(
         hub: Hub | None,
         reader_ids: Sequence[str],
         revoked_serials: frozenset[str],
-        issued: Iterable[IssuedCertificate] = (),
+        issued: Sequence[IssuedCertificate] = (),
         is_for_machines: bool = False,
     ) -> Package:
         part, moving = fleet, []
@@ -84,7 +84,8 @@ def build_packages(
             revoked_machines={key: serial for key, serial in revoked_machines.items() if key in part.machines_by_id},
             hub_ids=frozenset(fleet.hubs_by_id if is_for_machines else ()),
             moving_ids=frozenset(former_hubs.keys() & part.towers_by_id if is_for_machines and not is_forced else ()),
-            issued=list(issued),
+            issued=[record for record in issued if record.role in list(Role)],
+            issued_restricted=[record for record in issued if record.role not in list(Role)],
         )
         # A hub selects a tower's package by these keys, so a reader without a certificate needs an entry too.
         encoded = {key: held[key].public_bytes(Encoding.DER) if key in held else b"" for key in reader_ids}
@@ -115,15 +116,15 @@ def build_packages(
             tower_ids[tower.hub].append(tower.id)
         forwarded = [build_tower_package(fleet.hubs_by_id[hub_id], ids) for hub_id, ids in tower_ids.items()]
         machine_ids = [machine.id for machine in hub.machines]
-        issued = (record for node_id in (*machine_ids, *tower_ids[hub.id]) for record in records[node_id])
+        issued = [record for node_id in (*machine_ids, *tower_ids[hub.id]) for record in records[node_id]]
         return replace(build_package(hub, machine_ids, revoked, issued, is_for_machines=True), forwarded=forwarded)
 
-    core_records = (
+    core_records = [
         record
         for record in deployment.list_issued()
         if fleet.get_role(record.id) not in (Role.HUB, Role.TOWER)
-        and (record.role in (Role.CORE, Role.OPERATOR) or record.serial not in revoked)
-    )
+        and (record.role in (Role.CORE, *OPERATOR_UNITS) or record.serial not in revoked)
+    ]
     return [*map(build_hub_package, fleet.hubs), build_package(None, list(fleet.cores_by_id), revoked, core_records)]
 
 

@@ -60,7 +60,7 @@ async def pull_settings(deployment: Deployment, transport: Transport) -> PullRes
     holder_ids, sent_fleet = deployment.get_holder_ids(), encode_fleet(fleet)
     unsent_serials = deployment.fleet.revoked_certificates - fleet.revoked_certificates
     revoked_ids = {holder_ids[serial] for serial in unsent_serials & holder_ids.keys()}
-    issued = [record for settings in all_settings for record in settings.issued]
+    issued = [record for settings in all_settings for record in (*settings.issued, *settings.issued_restricted)]
     sent_serials = {*(record.serial for record in issued), *map(format_serial, certificates.values())}
     renewed_serials = _list_revoked_renewals(deployment, fleet.revoked_certificates, sent_serials)
     authority.adopt_keys(newest)

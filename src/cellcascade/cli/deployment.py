@@ -34,6 +34,7 @@ from cellcascade.cli.push import TargetsOption, pull_fleet, push_fleet, retire_h
 from cellcascade.cli.tables import format_table
 from cellcascade.config.fleet import load_fleet
 from cellcascade.errors import InputError
+from cellcascade.link.rpc import OperatorRole
 
 LOCAL_INSTRUCTIONS = """\
 Start the fleet on this machine, and publish a first model pair:
@@ -249,6 +250,9 @@ def replace_machine(
 @fleet_app.command()
 def add_operator(
     operator_id: str,
+    role: Annotated[
+        OperatorRole, typer.Option(help="A viewer only reads, and a publisher also controls the releases.")
+    ] = OperatorRole.ADMINISTRATOR,
     push: PushOption = False,
     fleet: FleetOption = DEFAULT_FLEET_PATH,
     credentials: CredentialsOption = None,
@@ -256,7 +260,7 @@ def add_operator(
 ) -> None:
     """Issue credentials to another operator."""
     with _change_deployment(fleet, as_json, push, credentials) as deployment:
-        deployment.add_operator(operator_id, push and is_push_unfinished(deployment, operator_id))
+        deployment.add_operator(operator_id, push and is_push_unfinished(deployment, operator_id), role)
 
 
 @fleet_app.command("revoke")

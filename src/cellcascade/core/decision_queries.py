@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from cellcascade.core.audit import log_command
 from cellcascade.core.fleet_status import DISCONNECT_INTERVAL_COUNT, FleetStatus
 from cellcascade.errors import InputError
 from cellcascade.link.rpc import Peer, RetryLaterError, Router
@@ -66,7 +67,7 @@ class DecisionQueries:
                 raise RetryLaterError(f"{MAX_QUERY_COUNT} decision queries are running; try again later")
             entry = self._queries[query.id] = _OpenQuery(query, peer.node_id, now_s, now_s)
             fields = msgspec.structs.asdict(query)
-            self._context.log.emit_event("operator_command", operator=peer.node_id, command="decisions", **fields)
+            log_command(self._context.log, peer.node_id, "decisions", "started", **fields)
         if (entry.query, entry.operator_id) != (query, peer.node_id):
             raise InputError(f"another query has the ID {query.id}")
         entry.called_s = now_s

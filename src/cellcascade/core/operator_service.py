@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 from msgspec.structs import replace
 
+from cellcascade.core.audit import log_command
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.release.branch_limit import find_branch_state
 from cellcascade.core.release.releaser import Releaser
@@ -82,6 +83,7 @@ class OperatorService:
             list(reversed(state.apply_suspicions().history)),
             self._releaser.get_progress(),
             state.validation_rows,
+            refused_imports=state.refused_imports,
         )
 
     async def _read_as_leader(self) -> Snapshot:
@@ -150,12 +152,14 @@ class OperatorService:
             target: int | StoredGeneration = number
             if number not in base.state.retained:
                 target = await load_archived_generation(self._context, self._keyring, base, number)
-            self._context.log.emit_event("operator_command", operator=peer.node_id, command="rollback", to=number)
+            log_command(self._context.log, peer.node_id, "rollback", "started", to=number)
             base = base.replace_state(self._releaser.add_current_scores(base.state))
             cause = f"rollback by {peer.node_id}"
             with self._leadership.resign_on_disk_error():
                 manifest = await commit_rollback(self._replica, base, target, cause, request_id=request.request_id)
             generation = manifest.number
+        model_hash = self._replica.snapshot.get_content_hash(generation)
+        log_command(self._context.log, peer.node_id, "rollback", generation=generation, model_hash=model_hash)
         return messages.RollbackResult(generation)
 
     async def _set_paused(self, peer: Peer, request: messages.PauseRequest) -> Empty:
@@ -164,8 +168,7 @@ class OperatorService:
         if base.state.get_request_result(request.request_id) is None:
             state = replace(base.state, paused=request.paused).add_request(request.request_id, commands.PAUSE)
             await self._replica.commit_state(base, state)
-            command = "pause" if request.paused else "resume"
-            self._context.log.emit_event("operator_command", operator=peer.node_id, command=command)
+        log_command(self._context.log, peer.node_id, "pause" if request.paused else "resume")
         return Empty()
 
     async def _set_pinned(self, peer: Peer, request: messages.PinRequest) -> Empty:
@@ -184,8 +187,8 @@ class OperatorService:
             state = base.state.update_release(pinned=tuple(sorted(pinned)))
             state = state.add_request(request.request_id, commands.format_pin_subject(number))
             await self._replica.commit_state(base, state)
-            command = "pin" if request.pinned else "unpin"
-            self._context.log.emit_event("operator_command", operator=peer.node_id, command=command, generation=number)
+        command, model_hash = "pin" if request.pinned else "unpin", base.get_content_hash(number)
+        log_command(self._context.log, peer.node_id, command, generation=number, model_hash=model_hash)
         return Empty()
 
     async def _look_up_delta(self, peer: Peer, delta_id: DeltaId) -> messages.DeltaReport:

@@ -1,5 +1,6 @@
 """Commits the settings version of each revoking push as a command, so that a write quorum of hubs stores it."""
 
+from cellcascade.core.audit import log_command
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.generation import commands
@@ -30,5 +31,5 @@ class RevocationService:
             version = max(request.settings_version, base.state.release.revocations_version)
             state = base.state.update_release(revocations_version=version)
             await self._replica.commit_state(base, state.add_request(request.request_id, commands.REVOCATIONS))
-            self._context.log.emit_event("operator_command", operator=peer.node_id, command="revoke", version=version)
+        log_command(self._context.log, peer.node_id, "revoke", version=request.settings_version)
         return Empty()

@@ -3,6 +3,7 @@
 import asyncio
 from functools import partial
 
+from cellcascade.core.audit import log_rejection
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.folding.round_committer import RoundCommitter
@@ -41,6 +42,7 @@ class CoreService:
     ) -> None:
         is_witness = context.fleet.cores_by_id[context.node_id].witness
         site_router = Router() if is_witness else router  # A witness only stores data, and serves no other call.
+        router.on_operator_rejected = partial(log_rejection, context.log)
         self.fleet_status = FleetStatus(context, site_router)
         self.replica = replica = Replica(context, transport, router, store, keyring)
         telemetry = CoreTelemetry(context, transport, partial(self.fleet_status.store_core_report, context.node_id))

@@ -6,6 +6,7 @@ import math
 from collections.abc import Callable
 
 from cellcascade.config.fleet import Role
+from cellcascade.core.audit import log_command
 from cellcascade.core.confirmed_versions import ConfirmedVersions
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.link.identity.keyring import decode_signing_key, derive_verify_key
@@ -181,7 +182,7 @@ class CoreSettingsService(SettingsSync):
             if problem := self._context.conditions.get("settings_not_stored"):
                 raise RetryLaterError(problem)
             version = self._store.get_version()
-            self._context.log.emit_event("operator_command", operator=peer.node_id, command="push", version=version)
+            log_command(self._context.log, peer.node_id, "push", version=version)
         return Empty()
 
     async def _write_signing_key(self, peer: Peer, data: bytes) -> Empty:

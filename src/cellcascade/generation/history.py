@@ -47,6 +47,16 @@ class ReleaseRecord(msgspec.Struct, frozen=True, kw_only=True):
         return {model: summarize_scores(getattr(self, f"{model}_scores")) for model in SCORED_MODELS}
 
 
+class RefusedImport(msgspec.Struct, frozen=True):
+    """A `publish` that the core refused, so that it has no generation."""
+
+    timestamp_seconds: float
+    operator_id: str
+    label: str
+    model_hash: str
+    reason: str
+
+
 class TrialProgress(msgspec.Struct, frozen=True):
     generation: int
     stage: Stage

@@ -71,9 +71,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
 
     @property
     def content_hash(self) -> str:
-        """Covers everything that determines a decision: both models and the gates."""
-        gates = [gate.list_hashed_fields() for gate in self.gates]
-        return hashlib.sha256(msgspec.msgpack.encode((self.tower.spec, self.hub.spec, gates))).hexdigest()
+        return compute_content_hash(self.tower.spec, self.hub.spec, self.gates)
 
     @property
     def content_checksum(self) -> int:
@@ -174,6 +172,12 @@ class Signed(msgspec.Struct, frozen=True, array_like=True):
     signature: bytes
     format_version: Literal[1] = 1
     """Absent in the records that release 0.1 stored."""
+
+
+def compute_content_hash(tower_spec: BlobRef, hub_spec: BlobRef, gates: tuple[Gate, ...]) -> str:
+    """Covers everything that determines a decision: both models and the gates."""
+    fields = [gate.list_hashed_fields() for gate in gates]
+    return hashlib.sha256(msgspec.msgpack.encode((tower_spec, hub_spec, fields))).hexdigest()
 
 
 def compute_canary_rank(tower_id: str, seed: int) -> int:

@@ -6,11 +6,11 @@ import msgspec
 
 from cellcascade.config.fleet import Role
 from cellcascade.delta.records import DeltaId, ReceiptEntry, RefusalReason
-from cellcascade.generation.history import ReleaseRecord, TrialProgress
-from cellcascade.generation.manifest import Manifest, Release
+from cellcascade.generation.history import RefusedImport, ReleaseRecord, TrialProgress
+from cellcascade.generation.manifest import Manifest, Release, compute_content_hash
 from cellcascade.generation.messages import BlobChunk, BlobRequest
 from cellcascade.generation.provenance import Label, PartSource
-from cellcascade.link.rpc import Empty, Method
+from cellcascade.link.rpc import Empty, Method, OperatorRole
 from cellcascade.model.spec import DecisionType, Gate
 from cellcascade.storage.blob_ref import BlobRef, Sha256
 
@@ -33,6 +33,8 @@ class CoreStatus(msgspec.Struct, frozen=True):
     """Newest first."""
     trial: TrialProgress | None = None
     validation_rows: BlobRef | None = None
+    refused_imports: tuple[RefusedImport, ...] = ()
+    """Newest first."""
 
 
 class GenerationQuery(msgspec.Struct, frozen=True):
@@ -69,6 +71,11 @@ class PublishRequest(msgspec.Struct, frozen=True):
     label: Label = ""
     sources: Annotated[tuple[PartSource, ...], msgspec.Meta(max_length=64)] = ()
     """The core refuses the pair if an import or a rollback has replaced one of these parts."""
+
+    @property
+    def content_hash(self) -> str:
+        """The generation's hash differs from this if the core completes the gates."""
+        return compute_content_hash(self.tower_spec, self.hub_spec, self.gates)
 
 
 RowSource = Literal["recent", "trusted", "calibration", "synthetic"]
@@ -143,16 +150,26 @@ class DeltaReport(msgspec.Struct, frozen=True):
 
 
 _OPERATOR = (Role.OPERATOR,)
-GET_STATUS = Method("operator.status.v2", Empty, CoreStatus, _OPERATOR)
-LIST_GENERATIONS = Method("operator.generations.v2", GenerationQuery, GenerationList, _OPERATOR)
-PUBLISH = Method("operator.publish.v1", PublishRequest, PublishProgress, _OPERATOR)
-ROLL_BACK = Method("operator.rollback.v1", RollbackRequest, RollbackResult, _OPERATOR)
-SET_PAUSED = Method("operator.pause.v1", PauseRequest, Empty, _OPERATOR)
-SET_PINNED = Method("operator.pin.v1", PinRequest, Empty, _OPERATOR)
+GET_STATUS = Method("operator.status.v2", Empty, CoreStatus, _OPERATOR, operator_role=OperatorRole.VIEWER)
+LIST_GENERATIONS = Method(
+    "operator.generations.v2", GenerationQuery, GenerationList, _OPERATOR, operator_role=OperatorRole.VIEWER
+)
+PUBLISH = Method(
+    "operator.publish.v1", PublishRequest, PublishProgress, _OPERATOR, operator_role=OperatorRole.PUBLISHER
+)
+ROLL_BACK = Method(
+    "operator.rollback.v1", RollbackRequest, RollbackResult, _OPERATOR, operator_role=OperatorRole.PUBLISHER
+)
+SET_PAUSED = Method("operator.pause.v1", PauseRequest, Empty, _OPERATOR, operator_role=OperatorRole.PUBLISHER)
+SET_PINNED = Method("operator.pin.v1", PinRequest, Empty, _OPERATOR, operator_role=OperatorRole.PUBLISHER)
 COMMIT_REVOCATIONS = Method("operator.revoke.v1", RevocationRequest, Empty, _OPERATOR)
 SET_VALIDATION_ROWS = Method("operator.validation.v1", ValidationRowsRequest, PublishProgress, _OPERATOR)
-LOCATE_SAMPLES = Method("operator.samples.v1", Empty, SampleLocation, _OPERATOR)
-READ_ARCHIVED_MANIFEST = Method("operator.archived_manifest.v1", int, Manifest, _OPERATOR)
-READ_ARCHIVED_BLOB = Method("operator.archived_blob.v1", BlobRequest, BlobChunk, _OPERATOR)
+LOCATE_SAMPLES = Method("operator.samples.v1", Empty, SampleLocation, _OPERATOR, operator_role=OperatorRole.VIEWER)
+READ_ARCHIVED_MANIFEST = Method(
+    "operator.archived_manifest.v1", int, Manifest, _OPERATOR, operator_role=OperatorRole.VIEWER
+)
+READ_ARCHIVED_BLOB = Method(
+    "operator.archived_blob.v1", BlobRequest, BlobChunk, _OPERATOR, operator_role=OperatorRole.VIEWER
+)
 """Every site serves these two from its own archive."""
-LOOK_UP_DELTA = Method("operator.delta.v2", DeltaId, DeltaReport, _OPERATOR)
+LOOK_UP_DELTA = Method("operator.delta.v2", DeltaId, DeltaReport, _OPERATOR, operator_role=OperatorRole.VIEWER)

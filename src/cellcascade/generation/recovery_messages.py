@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from cellcascade.config.fleet import NodeId, Role
-from cellcascade.link.rpc import Empty, Method
+from cellcascade.link.rpc import Empty, Method, OperatorRole
 from cellcascade.storage.blob_ref import BlobRef
 
 
@@ -52,12 +52,16 @@ class RestoreProgress(msgspec.Struct, frozen=True):
 
 
 _OPERATOR = (Role.OPERATOR,)
-CONFIRM_REQUEST = Method("operator.confirm.v2", Confirmation, ConfirmationProgress, _OPERATOR)
+CONFIRM_REQUEST = Method(
+    "operator.confirm.v2", Confirmation, ConfirmationProgress, _OPERATOR, operator_role=OperatorRole.PUBLISHER
+)
 """Returns once a write quorum of hubs stores the request's release."""
 CONFIRM_REMOVAL = Method("operator.confirm_removal.v1", Exclusion, Empty, _OPERATOR)
 """Returns once a write quorum of the other hubs stores the release and its generations."""
 EXCLUDE_HUBS = Method("operator.exclude.v1", Exclusion, RecoveryStatus, _OPERATOR)
-SKIP_LOST_NUMBERS = Method("operator.skip_lost_numbers.v1", Empty, Empty, _OPERATOR)
+SKIP_LOST_NUMBERS = Method(
+    "operator.skip_lost_numbers.v1", Empty, Empty, _OPERATOR, operator_role=OperatorRole.PUBLISHER
+)
 """States that the fleet has had generations. A core without any first moves to a random epoch."""
 READ_BACKUP_INDEX = Method("operator.backup.v1", Empty, BackupIndex, _OPERATOR)
 RESTORE_BACKUP = Method("operator.restore.v1", BackupIndex, RestoreProgress, _OPERATOR)

@@ -21,7 +21,7 @@ from cellcascade.generation.messages import (
     ManifestRequest,
 )
 from cellcascade.generation.waiting import cancel_tasks
-from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport, UnreachableError
+from cellcascade.link.rpc import CallError, OperatorRole, Peer, RetryLaterError, Router, Transport, UnreachableError
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import CHECKSUM_BLOCK_BYTES, CHECKSUM_BYTES, BlobStore
 
@@ -177,12 +177,13 @@ def add_blob_handler(
     blobs: BlobStore,
     caller_roles: tuple[Role, ...] = READ_BLOB.caller_roles,
 ) -> None:
-    """Serve READ_BLOB from `blobs`."""
+    """Serve READ_BLOB from the `blobs` of a core node. Unlike a hub machine, it also serves viewers."""
 
     async def read_blob(peer: Peer, request: BlobRequest) -> BlobChunk:
         return BlobChunk(await read_local_chunk(blobs, peer, request))
 
-    router.add_handler(dataclasses.replace(READ_BLOB, caller_roles=caller_roles), read_blob)
+    method = dataclasses.replace(READ_BLOB, caller_roles=caller_roles, operator_role=OperatorRole.VIEWER)
+    router.add_handler(method, read_blob)
 
 
 def add_manifest_handler(router: Router, get_signed_manifest: Callable[[int], Signed | None]) -> None:

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from cellcascade.config.fleet import Role
-from cellcascade.link.rpc import Method, Priority, RetryLaterError, Transport
+from cellcascade.link.rpc import Method, OperatorRole, Priority, RetryLaterError, Transport
 from cellcascade.link.upload import UploadChunk, UploadProgress, upload_payload
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
@@ -12,7 +12,12 @@ MIN_DISK_BYTES_PER_S = 20e6
 """Sizes the timeout of a call that hashes and syncs whole blobs."""
 
 UPLOAD_BLOB = Method(
-    "blob.upload.v2", UploadChunk[BlobRef], UploadProgress[None], (Role.OPERATOR, Role.CORE), Priority.SYNC
+    "blob.upload.v2",
+    UploadChunk[BlobRef],
+    UploadProgress[None],
+    (Role.OPERATOR, Role.CORE),
+    Priority.SYNC,
+    operator_role=OperatorRole.PUBLISHER,
 )
 
 

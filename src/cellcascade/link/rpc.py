@@ -4,7 +4,7 @@ import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from enum import Enum
+from enum import Enum, StrEnum
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -28,6 +28,17 @@ class Priority(Enum):
     """Bulk data that uses the budget that control messages and escalations leave."""
 
 
+class OperatorRole(StrEnum):
+    """Each role has the permissions of those before it."""
+
+    VIEWER = "viewer"
+    PUBLISHER = "publisher"
+    ADMINISTRATOR = "administrator"
+
+    def includes_role(self, other: "OperatorRole") -> bool:
+        return list(OperatorRole).index(self) >= list(OperatorRole).index(other)
+
+
 class CallError(Exception):
     """A call returned no response."""
 
@@ -44,12 +55,18 @@ class RejectedError(CallError):
     """The request is invalid or not permitted. A retry gets the same error."""
 
 
+class PermissionDeniedError(RejectedError):
+    """The caller's role may not call the method. The caller receives a plain RejectedError."""
+
+
 @dataclass(frozen=True)
 class Peer:
     """The identity in the caller's verified certificate."""
 
     node_id: str
     role: Role
+    operator_role: OperatorRole = OperatorRole.ADMINISTRATOR
+    """It applies only to Role.OPERATOR."""
 
 
 @dataclass(frozen=True)
@@ -60,6 +77,8 @@ class Method(Generic[RequestT, ResponseT]):
     response_type: type[ResponseT]
     caller_roles: tuple[Role, ...]
     priority: Priority = Priority.CONTROL
+    operator_role: OperatorRole = OperatorRole.ADMINISTRATOR
+    """The least role that an operator needs, if `caller_roles` admits operators."""
 
 
 class Empty(msgspec.Struct, frozen=True):
@@ -96,6 +115,7 @@ class Router:
         self._guards: dict[str, Callable[[], Awaitable[None]]] = {}
         self.check_caller: Callable[[Peer, str], None] = lambda peer, method_name: None
         """Raises CallError to refuse a call of any method."""
+        self.on_operator_rejected: Callable[[Peer, str, RejectedError], None] = lambda peer, method_name, error: None
         self.call_times: dict[str, float] = {}
         """The event loop's time at each peer's last call."""
         self.sync_times: dict[str, float] = {}
@@ -114,13 +134,26 @@ class Router:
 
     async def dispatch_request(self, peer: Peer, name: str, body: bytes) -> bytes:
         """Return the encoded response, or raise RejectedError or RetryLaterError."""
+        try:
+            return await self._run_handler(peer, name, body)
+        except RejectedError as error:
+            if peer.role is Role.OPERATOR:
+                self.on_operator_rejected(peer, name, error)
+            raise
+
+    async def _run_handler(self, peer: Peer, name: str, body: bytes) -> bytes:
         self.call_times[peer.node_id] = asyncio.get_running_loop().time()
         if name not in self._routes:
             # The request may be valid, and succeed after an upgrade, so the caller must not discard it.
             raise RetryLaterError(f"version mismatch: the peer runs {__version__}, which has no method {name[:64]!r}")
         method, handler = self._routes[name]
         if peer.role not in method.caller_roles:
-            raise RejectedError(f"{peer.node_id} has role {peer.role}, which may not call {name}")
+            raise PermissionDeniedError(f"{peer.node_id} has role {peer.role}, which may not call {name}")
+        if peer.role is Role.OPERATOR and not peer.operator_role.includes_role(method.operator_role):
+            raise PermissionDeniedError(
+                f"permission denied: {peer.node_id} has the role {peer.operator_role}, and {name} needs the role "
+                f"{method.operator_role}; pass such an operator's --credentials"
+            )
         self.check_caller(peer, name)
         try:
             request = msgspec.msgpack.decode(body, type=method.request_type)

@@ -9,7 +9,7 @@ import msgspec
 from cellcascade.config.fleet import NodeId, Role
 from cellcascade.link.identity.credentials import format_group_serial
 from cellcascade.link.identity.keyring import VerifyKey
-from cellcascade.link.rpc import Empty, Method, Priority
+from cellcascade.link.rpc import Empty, Method, OperatorRole, Priority
 
 CORE_SCOPE = "_core"
 """A scope names the readers of a package: the core nodes, or, by its ID, one hub. No hub ID has an underscore."""
@@ -23,7 +23,8 @@ REVOCATIONS_UNCONFIRMED = (
 
 class IssuedCertificate(msgspec.Struct, frozen=True, omit_defaults=True):
     id: str
-    role: Role
+    role: str
+    """The organizational unit. Release 0.4.3 decodes only a Role, so it cannot renew a viewer as an administrator."""
     serial: str
     expiry: datetime
     is_pending: bool = False
@@ -64,6 +65,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     """For `fleet pull`. A hub's machines get the records of that hub's nodes, and the core those of other holders."""
     moving_ids: frozenset[str] = frozenset()
     """The towers that get a new hub or standby. A hub passes them these settings once two machines have confirmed."""
+    issued_restricted: list[IssuedCertificate] = []
+    """Like `issued`, for viewers and publishers. A core of release 0.4.3 could not decode them in that field."""
 
     @property
     def scope(self) -> str:
@@ -130,9 +133,12 @@ OFFER_SETTINGS = Method("settings.offer.v1", Package, Empty, (Role.HUB,), Priori
 """Returns a hub's package to a core site that has lost it."""
 LIST_DRAINED_MACHINES = Method("settings.drained.v1", Empty, list[str], (Role.OPERATOR,))
 WRITE_SETTINGS = Method("settings.write.v1", Package, Empty, (Role.OPERATOR,))
-GET_NONCE = Method("settings.nonce.v1", Empty, str, (Role.OPERATOR,))
+GET_NONCE = Method("settings.nonce.v1", Empty, str, (Role.OPERATOR,), operator_role=OperatorRole.VIEWER)
 """Returns a value that is random for each start of the core node."""
-WRITE_REVOCATIONS = Method("settings.revocations.v1", Package, Empty, (Role.OPERATOR, Role.CORE))
+WRITE_REVOCATIONS = Method(
+    "settings.revocations.v1", Package, Empty, (Role.OPERATOR, Role.CORE), operator_role=OperatorRole.VIEWER
+)
+"""The authority's signature of the statement authorizes this call."""
 WRITE_SIGNING_KEY = Method("settings.signing_key.v1", bytes, Empty, (Role.OPERATOR,))
 GET_CORE_SETTINGS = Method("settings.core.v1", Empty, CoreSettings, (Role.OPERATOR,))
 GET_PROGRESS = Method("settings.progress.v1", Empty, dict[str, NodeProgress], (Role.OPERATOR,))

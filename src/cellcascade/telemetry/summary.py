@@ -6,7 +6,7 @@ import msgspec
 
 from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError
-from cellcascade.link.rpc import Empty, Method
+from cellcascade.link.rpc import Empty, Method, OperatorRole
 from cellcascade.model.training.scores import Quality
 from cellcascade.telemetry.escalations import StageTime
 
@@ -161,5 +161,7 @@ class TowerList(msgspec.Struct, frozen=True):
     hub_quality: Quality | None
 
 
-GET_FLEET_SUMMARY = Method("operator.fleet.v2", Empty, FleetSummary, (Role.OPERATOR,))
-LIST_TOWERS = Method("operator.towers.v2", TowerQuery, TowerList, (Role.OPERATOR,))
+GET_FLEET_SUMMARY = Method(
+    "operator.fleet.v2", Empty, FleetSummary, (Role.OPERATOR,), operator_role=OperatorRole.VIEWER
+)
+LIST_TOWERS = Method("operator.towers.v2", TowerQuery, TowerList, (Role.OPERATOR,), operator_role=OperatorRole.VIEWER)

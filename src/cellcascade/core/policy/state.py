@@ -16,7 +16,7 @@ from cellcascade.core.policy.tower_registry import TowerRegistry
 from cellcascade.errors import InputError
 from cellcascade.generation import commands
 from cellcascade.generation.graph import GenerationGraph
-from cellcascade.generation.history import ReleaseRecord, Stage, Verdict
+from cellcascade.generation.history import RefusedImport, ReleaseRecord, Stage, Verdict
 from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, ReadBack, Release, TrustedSchemaRef
 from cellcascade.generation.operator_messages import PublishRequest
 from cellcascade.generation.quorum import Promise
@@ -124,6 +124,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """That of the recovery which began this epoch. A state of release 0.4.3 has none."""
     lost_generations: tuple[int, ...] = ()
     """Released generations that a recovery could not read, and so replaced with an earlier one; preferred first."""
+    refused_imports: tuple[RefusedImport, ...] = ()
+    """Newest first."""
 
     @property
     def next_generation(self) -> int:

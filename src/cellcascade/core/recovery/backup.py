@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 from msgspec.structs import replace
 
+from cellcascade.core.audit import log_command
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.recovery.adoption import adopt_state, extend_chain
 from cellcascade.core.recovery.continuation import continue_release
@@ -83,6 +84,7 @@ class BackupService:
             has_expired = not set(snapshot.state.retained) <= {*generations, *state.retained}
             if not is_lost or has_expired or state.validation_rows != rows:
                 raise RetryLaterError(f"{self._context.node_id} is still fetching {len(set(awaited))} blobs")
+        log_command(self._context.log, peer.node_id, "backup")
         return BackupIndex(snapshot.record.value, generations, list(dict.fromkeys(refs)))
 
     async def _restore_backup(self, peer: Peer, index: BackupIndex) -> RestoreProgress:
@@ -117,7 +119,7 @@ class BackupService:
         backup = await self._replica.build_snapshot(base.record, replace(state, retained=tuple(index.generations)))
         progress = await self._merge_backup(base, backup)
         blobs.unpin_import(pin_id)
-        self._context.log.emit_event("operator_command", operator=peer.node_id, command="restore")
+        log_command(self._context.log, peer.node_id, "restore")
         return progress
 
     async def _merge_backup(self, base: Snapshot, backup: Snapshot) -> RestoreProgress:

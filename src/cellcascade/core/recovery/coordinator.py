@@ -6,6 +6,7 @@ import math
 from dataclasses import dataclass
 from enum import Enum
 
+from cellcascade.core.audit import log_command
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.quorum.client import QuorumClient
 from cellcascade.core.quorum.writer import QuorumWriter
@@ -323,6 +324,6 @@ class RecoveryCoordinator:
             return RecoveryStatus(False, [])
         if new_ids := sorted(set(exclusion.hub_ids) - self._excluded_ids):
             self._excluded_ids.update(new_ids)
-            self._context.log.emit_event("operator_command", operator=peer.node_id, command="exclude", hubs=new_ids)
+            log_command(self._context.log, peer.node_id, "exclude", hubs=new_ids)
         survey = self._build_survey(base, self._client.answers)
         return RecoveryStatus(True, [] if survey.is_sufficient(survey.coverage) else survey.list_awaited_hubs())

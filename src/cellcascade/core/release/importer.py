@@ -11,8 +11,10 @@ from functools import partial
 from msgspec.structs import replace
 
 from cellcascade.config.learning import LearningSettings
+from cellcascade.core.audit import log_command
 from cellcascade.core.policy.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport
 from cellcascade.core.release.part_sources import check_part_sources, derive_provenance, find_replaced_manifest
+from cellcascade.core.release.refusals import record_refusal
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.trusted_rows import read_trusted_rows
 from cellcascade.core.store.leadership import Leadership
@@ -33,7 +35,7 @@ from cellcascade.generation.model_store import load_model
 from cellcascade.generation.operator_messages import PUBLISH, ActionChanges, PublishProgress, PublishRequest
 from cellcascade.generation.schema_fetch import compute_schema_hash, read_schema
 from cellcascade.generation.transfer_time import check_model_sizes
-from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router
+from cellcascade.link.rpc import CallError, Peer, RejectedError, RetryLaterError, Router
 from cellcascade.model.format.tensors import compute_spec_ref, decode_spec
 from cellcascade.model.schema import Schema
 from cellcascade.model.spec import Gate, ModelPair
@@ -94,26 +96,34 @@ class Importer:
                 with self._leadership.resign_on_disk_error(), self._replica.blobs.hold_import(job.request.request_id):
                     await self._import_pair(job.request, job.operator_id)
                 self._replica.blobs.unpin_import(job.request.request_id)
+                self._log_success(job.request, job.operator_id)
             except (CallError, InputError, OSError) as error:
+                if isinstance(error, InputError | RejectedError):
+                    await record_refusal(self._context.log, self._replica, job.request, job.operator_id, error)
                 job.error = error
                 self._refused_id = job.request.request_id if isinstance(error, InputError) else None
                 self._context.log.emit_event("import_failed", "warning", error=str(error))
             job.finished.set()
 
+    def _log_success(self, request: PublishRequest, operator_id: str) -> None:
+        number = self._replica.snapshot.state.get_request_result(request.request_id)
+        fields = {"generation": number, "model_hash": self._replica.snapshot.get_content_hash(number or 0)}
+        log_command(self._context.log, operator_id, "publish", "succeeded", label=request.label, **fields)
+
     async def _handle_publish(self, peer: Peer, request: PublishRequest) -> PublishProgress:
         self._leadership.check_can_commit()
         if generation := (base := await self._replica.read_snapshot()).state.get_request_result(request.request_id):
+            if self._job is None or self._job.request != request:  # The committing process may have ended at once.
+                self._log_success(request, peer.node_id)
             return PublishProgress(generation, action_changes=self._action_changes.get(request.request_id))
         job = self._job
         if job is None or job.request != request:
-            if request.skip_canary or not (base.state.release.canary or base.state.release.staged):
-                check_part_sources(request, find_replaced_manifest(base))  # This saves the upload; the commit decides.
-            _check_free_queue(self._replica.snapshot.state, request)
-            refs = await asyncio.to_thread(self._list_blobs, request)
-            await self._replica.blobs.pin_import(request.request_id, refs)
-            if missing := await self._replica.blobs.list_missing(refs):
-                return PublishProgress(missing=missing)
-            _check_free_queue(self._replica.snapshot.state, request)
+            try:
+                if missing := await self._admit_request(base, request):
+                    return PublishProgress(missing=missing)
+            except InputError as error:
+                await record_refusal(self._context.log, self._replica, request, peer.node_id, error)
+                raise
             if request.skip_canary and self._is_waiting:
                 self._is_waiting = False
             elif self.is_importing():
@@ -121,7 +131,7 @@ class Importer:
                 return PublishProgress()
             job = self._job = _Job(request, peer.node_id)
             self._queue.put_nowait(job)
-            self._context.log.emit_event("operator_command", operator=peer.node_id, command="publish")
+            log_command(self._context.log, peer.node_id, "publish", "started", model_hash=request.content_hash)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(LONG_POLL_S):
                 await job.finished.wait()
@@ -131,6 +141,17 @@ class Importer:
             raise job.error
         generation = self._replica.snapshot.state.get_request_result(request.request_id)
         return PublishProgress(generation, action_changes=self._action_changes.get(request.request_id))
+
+    async def _admit_request(self, base: Snapshot, request: PublishRequest) -> list[BlobRef]:
+        """Return the blobs that the caller must upload first."""
+        if request.skip_canary or not (base.state.release.canary or base.state.release.staged):
+            check_part_sources(request, find_replaced_manifest(base))  # This saves the upload; the commit decides.
+        _check_free_queue(self._replica.snapshot.state, request)
+        refs = await asyncio.to_thread(self._list_blobs, request)
+        await self._replica.blobs.pin_import(request.request_id, refs)
+        if not (missing := await self._replica.blobs.list_missing(refs)):
+            _check_free_queue(self._replica.snapshot.state, request)
+        return missing
 
     def _list_blobs(self, request: PublishRequest) -> list[BlobRef]:
         """Return the two specs and, once both are uploaded and within the size limits, the blobs that they name."""

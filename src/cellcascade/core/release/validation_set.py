@@ -4,6 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
+from cellcascade.core.audit import log_command
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.replicated_blobs import Proposal
@@ -40,8 +41,7 @@ class ValidationSetService:
             state = replace(base.state, validation_rows=rows).add_request(request.request_id, VALIDATION)
             await self._replica.commit_state(base, state)
             blobs.unpin_import(request.request_id)
-            command = "validation clear" if rows is None else "validation set"
-            self._context.log.emit_event("operator_command", operator=peer.node_id, command=command)
+        log_command(self._context.log, peer.node_id, "validation clear" if rows is None else "validation set")
         return PublishProgress(base.state.release.head)
 
     async def _check_and_replicate(self, base: Snapshot, rows: BlobRef) -> None:

@@ -46,6 +46,9 @@ class Snapshot:
     def ledger_ref(self) -> BlobRef | None:
         return self.state.ledger or (self.head.ledger if self.head else None)
 
+    def get_content_hash(self, number: int) -> str | None:
+        return self.manifests[number].content_hash if number in self.manifests else None
+
     def build_graph(self) -> GenerationGraph:
         return GenerationGraph(self.manifests, self.signed_manifests)
 

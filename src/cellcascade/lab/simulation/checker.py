@@ -68,7 +68,7 @@ class SimulationChecker:
                 self.served_generations.pop(node_id, None)
             case "head_learned":
                 self._highest_heads[node_id] = max(self._highest_heads[node_id], generation)
-            case "operator_command" if event["command"] == "exclude":
+            case "operator_command" if event["command"] == "exclude" and "hubs" in event:
                 self._excluded_hub_ids.update(event["hubs"])
                 hubs = filter(None, map(self._nodes[node_id].context.fleet.hubs_by_id.get, event["hubs"]))
                 self._excluded_ids.update(machine.id for hub in hubs for machine in hub.machines)

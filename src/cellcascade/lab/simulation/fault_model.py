@@ -77,7 +77,7 @@ class FaultModel:
         elif event["event"] == "hub_set_changed":
             self._hub_count = min(map(len, event["hub_sets"]))
             self._member_ids = set().union(*event["hub_sets"])
-        elif event["event"] == "operator_command" and event["command"] == "exclude":
+        elif event["event"] == "operator_command" and event["command"] == "exclude" and "hubs" in event:
             self._hub_count -= len(event["hubs"])
         elif event["event"] in (awaited_events := self._awaited_events.get(node, set())):
             awaited_events.remove(event["event"])

@@ -28,7 +28,7 @@ from cellcascade.link.identity.keyring import (
     encode_verify_keys,
     merge_verify_keys,
 )
-from cellcascade.link.rpc import Peer, RejectedError
+from cellcascade.link.rpc import OperatorRole, Peer, RejectedError
 from cellcascade.storage.file_disk import sync_path
 
 CA_CERTIFICATE_FILE = "ca.pem"
@@ -38,6 +38,12 @@ IDENTITY_FILE = "identity.pem"
 """The certificate and its private key. They share a file so that one rename renews both."""
 VERIFY_KEY_FILE = "generation.pub"
 SIGNING_KEY_FILE = "generation.key"
+OPERATOR_UNITS = {
+    Role.OPERATOR.value: OperatorRole.ADMINISTRATOR,
+    "publisher": OperatorRole.PUBLISHER,
+    "viewer": OperatorRole.VIEWER,
+}
+"""By a certificate's organizational unit. Release 0.4.3 has no roles, and refuses all units but the first."""
 
 KeyT = TypeVar("KeyT")
 
@@ -272,7 +278,9 @@ class PeerCertificate:
         """Parse the result of `SSLObject.getpeercert`."""
         subject, issuer = (dict(pair for name in fields[key] for pair in name) for key in ("subject", "issuer"))
         try:
-            peer = Peer(subject["commonName"], Role(subject["organizationalUnitName"]))
+            holder_id, unit = subject["commonName"], subject["organizationalUnitName"]
+            operator_role = OPERATOR_UNITS.get(unit)
+            peer = Peer(holder_id, Role.OPERATOR, operator_role) if operator_role else Peer(holder_id, Role(unit))
         except (KeyError, ValueError) as error:
             raise RejectedError(f"certificate subject {subject} names no node ID and role") from error
         return cls(

@@ -16,6 +16,7 @@ from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.spec import LabelledRows, ModelPair
 from cellcascade.protocol.client import ESCALATED_DEADLINE_NS, Records, Source
+from cellcascade.tower.generations.sync import ACTIVATION_FILE
 
 
 class SimulationChecker:
@@ -30,7 +31,9 @@ class SimulationChecker:
         self.unordered_numbers: set[int] = set()
         """The generations of an epoch below an earlier one that an exclusion has hidden from its recovery."""
         self._restored_ids: set[str] = set()
-        """The nodes that have lost files. Only such a tower may go back to one of `unordered_numbers`."""
+        """The towers whose disk has lost its record of the last activation."""
+        self._unbounded_ids: set[str] = set()
+        """Those of them that then started without a watermark. Only they may go back to one of `unordered_numbers`."""
         self.commands = CommandChecker()
         self.decisions: list[tuple[str, LabelledRows, Records]] = []
         self.served_generations: dict[str, int] = {}
@@ -59,8 +62,8 @@ class SimulationChecker:
     def handle_event(self, event: dict[str, Any]) -> None:
         self._history.record_event(event, self._loop.time())
         node_id, generation = event["node"], event.get("generation", 0)
-        if event["event"] == "disk_damaged":
-            self._restored_ids.add(node_id)
+        if event["event"] == "watermark_unavailable" and node_id in self._restored_ids:
+            self._unbounded_ids.add(node_id)
         elif event["event"] in ("core_state_confirmed", "core_state_recovered", "hub_set_changed"):
             self._record_epoch(node_id)
         match event["event"]:
@@ -100,7 +103,7 @@ class SimulationChecker:
             case "delta_admitted":
                 self._base_generations[event["delta_id"]] = event["base_generation"]
             case "disk_damaged" if node_id in self._history.fleet.towers_by_id:  # The event precedes the damage.
-                self._loop.call_soon(self._record_erased_deltas, node_id, dict(self._nodes[node_id].disk.files))
+                self._loop.call_soon(self._record_erased_files, node_id, dict(self._nodes[node_id].disk.files))
             case "machine_destroyed":
                 self._destroyed_ids.update(self._nodes[node_id].disk.list_files("deltas"))
                 self._uncopied_ids |= self._destroyed_ids & self._erased_ids
@@ -152,8 +155,10 @@ class SimulationChecker:
             "excused_unordered": len(self.unordered_numbers),
         }
 
-    def _record_erased_deltas(self, tower_id: str, old_files: Mapping[str, bytes]) -> None:
+    def _record_erased_files(self, tower_id: str, old_files: Mapping[str, bytes]) -> None:
         files = self._nodes[tower_id].disk.files
+        if files.get(ACTIVATION_FILE) != old_files.get(ACTIVATION_FILE):
+            self._restored_ids.add(tower_id)
         paths = (name.rpartition("/") for name, data in old_files.items() if files.get(name) != data)
         self._erased_ids.update(name for directory, _, name in paths if directory in ("outbox", "acknowledgements"))
         self._uncopied_ids |= self._destroyed_ids & self._erased_ids
@@ -192,7 +197,7 @@ class SimulationChecker:
             self._check_outputs(pairs, *decision)
 
     def _may_go_back(self, tower_id: str, number: int) -> bool:
-        return number in self.unordered_numbers and tower_id in self._restored_ids
+        return number in self.unordered_numbers and tower_id in self._unbounded_ids
 
     def _find_lower_bound(self, number: int) -> int:
         """Return the highest head that a hub has learned, except in later blocks that an exclusion has hidden."""

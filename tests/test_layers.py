@@ -39,7 +39,7 @@ ROLE_LAYERS = {
         {"release"},
         {"store", "validation"},
         {"policy"},
-        {"fleet_status", "polling", "relay", "heap_trimmer", "http_server"},
+        {"audit", "fleet_status", "polling", "relay", "heap_trimmer", "http_server"},
     ],
     "tower": [
         {"process"},

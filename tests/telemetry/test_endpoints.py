@@ -5,11 +5,12 @@ import re
 import socket
 
 import pytest
-from aiohttp import web
 from prometheus_client.parser import text_string_to_metric_families
 
 from cellcascade.telemetry import endpoints
-from cellcascade.telemetry.endpoints import MAX_REQUEST_BYTES, HttpEndpoints, read_body
+from cellcascade.telemetry.endpoints import HttpEndpoints, Route
+from cellcascade.telemetry.http_connection import Response
+from cellcascade.telemetry.http_parser import MAX_REQUEST_BYTES
 from tests.telemetry.support import (
     build_fleet,
     create_context,
@@ -26,13 +27,13 @@ LATER_REQUEST = ECHO_REQUEST.replace(b"close", b"keep-alive").replace(b"/echo", 
 COMPRESSED = gzip.compress(bytes(2 * MAX_REQUEST_BYTES))
 
 
-async def echo_body(request):
-    return web.Response(body=await read_body(request))
+def echo_body(request):
+    return Response(request.get_body())
 
 
 async def echo_body_later(request):
     await asyncio.sleep(0.002)
-    return await echo_body(request)
+    return echo_body(request)
 
 
 @pytest.fixture
@@ -41,7 +42,7 @@ async def port():
     context = create_context(build_fleet(http_port=port), "tower-0-0")
     context.metrics.update({"generation": 3, "fallbacks_total:timeout": 2, 'fallbacks_total:a"\\\n': 1})
     context.conditions["disk_full"] = "no space"
-    routes = [web.post("/echo", echo_body), web.post("/later", echo_body_later)]
+    routes = [Route("POST", "/echo", echo_body), Route("POST", "/later", echo_body_later)]
     async with run_listener(HttpEndpoints(context, routes), port):
         yield port
 
@@ -102,17 +103,14 @@ async def test_offer_to_upgrade_to_http2_is_ignored(port):
     assert (await exchange_bytes(port, request)).endswith(b"\r\n\r\nfirst")
 
 
-DROPPED_BY_AIOHTTP = pytest.mark.xfail(reason="aiohttp drops the rest of that read", raises=TimeoutError, strict=False)
-
-
-@pytest.mark.parametrize("is_pipelined", [False, pytest.param(True, marks=DROPPED_BY_AIOHTTP)])
+@pytest.mark.parametrize("is_pipelined", [False, True])
 async def test_request_after_an_upgrade_offer_with_a_body_is_answered(port, is_pipelined):
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
     with contextlib.closing(writer):
         writer.write(ECHO_REQUEST.replace(b"close", b"Upgrade\r\nUpgrade: h2c") + ECHO_REQUEST * is_pipelined)
         await reader.readuntil(b"first")
         writer.write(ECHO_REQUEST * (not is_pipelined))
-        assert (await asyncio.wait_for(reader.read(), 2 if is_pipelined else 20)).endswith(b"first")
+        assert (await asyncio.wait_for(reader.read(), 20)).endswith(b"first")
 
 
 async def test_idle_connections_do_not_lock_out_clients(port, monkeypatch):
@@ -134,8 +132,32 @@ async def test_idle_connections_do_not_lock_out_clients(port, monkeypatch):
         (HEAD + b"Content-Encoding: gzip\r\nContent-Length: %d\r\n\r\n%s" % (len(COMPRESSED), COMPRESSED), 413),
         (HEAD + b"Content-Encoding: gzip\r\nContent-Length: 5\r\n\r\nfirst", 400),
         (HEAD + b"Name: " + b"a" * 20_000, 400),
+        (HEAD + b"Name: value\r\n" * 4000, 400),
+        (b"GET /metrics HTTP/1.1\nHost: tower\n\n", 400),
+        (HEAD + b"Content-Length: 5\r\nContent-Length: 6\r\n\r\nfirst", 400),
+        (HEAD + b"Content-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", 400),
+        (HEAD + b"Transfer-Encoding: gzip\r\n\r\n", 400),
+        (HEAD + b"Transfer-Encoding: chunked\r\n\r\nx\r\n", 400),
+        (HEAD + b"Transfer-Encoding: chunked\r\n\r\n" + b"10000\r\n%b\r\n" % bytes(1 << 16) * 17, 413),
+        (HEAD + b"Expect: 100-continue\r\nContent-Length: 99999999\r\n\r\n", 413),
     ],
-    ids=["tls", "origin", "path", "body", "expanded_body", "corrupt_body", "header"],
+    ids=[
+        "tls",
+        "origin",
+        "path",
+        "body",
+        "expanded_body",
+        "corrupt_body",
+        "header",
+        "head",
+        "line_feed",
+        "two_lengths",
+        "length_and_chunks",
+        "transfer_encoding",
+        "chunk_size",
+        "chunks",
+        "announced_body",
+    ],
 )
 async def test_invalid_request_gets_an_error_and_the_listener_continues(port, data, status):
     assert (await exchange_bytes(port, data)).split()[1] == b"%d" % status
@@ -172,6 +194,14 @@ async def test_prometheus_parser_reads_the_metrics(port):
     assert ("counter", "cellcascade_tower_fallbacks_total", {"reason": "timeout"}, 2) in samples
     assert ("counter", "cellcascade_tower_fallbacks_total", {"reason": 'a"\\\n'}, 1) in samples
     assert ("gauge", "cellcascade_tower_condition", {"condition": "disk_full"}, 1) in samples
+
+
+async def test_response_to_head_has_a_length_but_no_body(port):
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    with contextlib.closing(writer):
+        writer.write(b"HEAD /metrics HTTP/1.1\r\nHost: tower\r\n\r\n" + ECHO_REQUEST)
+        first_head, second_head, body = (await asyncio.wait_for(reader.read(), 20)).split(b"\r\n\r\n")
+    assert re.search(rb"Content-Length: [1-9]", first_head) and (second_head[:12], body) == (b"HTTP/1.1 200", b"first")
 
 
 async def test_closed_connections_do_not_evict_an_open_one(port, monkeypatch):

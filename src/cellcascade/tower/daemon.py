@@ -25,8 +25,8 @@ from cellcascade.settings.sync import SettingsSync
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.endpoints import HttpEndpoints, HttpListenerState
 from cellcascade.telemetry.escalations import EscalationAccount
+from cellcascade.telemetry.http_connection import HttpConnectionState
 from cellcascade.telemetry.reporting import TowerTelemetry
-from cellcascade.telemetry.sliced_reader import HttpConnectionState
 from cellcascade.tower.api.connection_state import LateFrames, NativeConnectionState, NativeListenerState
 from cellcascade.tower.api.inference_api import InferenceApi
 from cellcascade.tower.api.service import DecisionService
@@ -87,7 +87,7 @@ class Tower:
             routes,
             telemetry.list_samples,
             read_clock=service.arrival_clock,
-            refuse_request=service.http_admission.refuse_request,
+            schedule_poll=service.schedule_poll,
         )
         service.replay.load_baseline = sync.load_baseline
         service.replay.on_earlier_model = trainer.scorer.set_baseline
@@ -182,7 +182,7 @@ class Tower:
             send_state(RecentDecisions(block), None)
             await asyncio.sleep(_BLOCK_INTERVAL_S)
 
-    async def adopt_state(self, state: TowerState, descriptor: int | None) -> None:
+    def adopt_state(self, state: TowerState, descriptor: int | None) -> None:
         match state:
             case LateFrames():
                 self.service.listener.write_late_frames(state)
@@ -193,9 +193,9 @@ class Tower:
                 with contextlib.suppress(InputError):
                     self._trainer.add_outcomes(decode_rows(rows))
             case _:
-                await self._adopt_socket(socket.socket(fileno=descriptor), state)
+                self._adopt_socket(socket.socket(fileno=descriptor), state)
 
-    async def _adopt_socket(self, adopted: socket.socket, state: SocketState) -> None:
+    def _adopt_socket(self, adopted: socket.socket, state: SocketState) -> None:
         adopted.setblocking(False)
         match state:
             case NativeListenerState():
@@ -205,7 +205,7 @@ class Tower:
             case HttpListenerState():
                 self.endpoints.adopt_listener(adopted, state)
             case HttpConnectionState():
-                await self.endpoints.adopt_connection(adopted, state)
+                self.endpoints.add_connection(adopted).restore_state(state)
 
     async def _prepare_generation(
         self, manifest: Manifest, model: Model, loaded_model: TowerModel | None = None

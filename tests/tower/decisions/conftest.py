@@ -113,7 +113,7 @@ async def address(tower):
         routes,
         get_time_ns=lambda: tower.now_ns,
         read_clock=read_clock,
-        refuse_request=tower.service.http_admission.refuse_request,
+        schedule_poll=tower.service.schedule_poll,
     )
     async with support.run_listener(endpoints, port):
         yield f"127.0.0.1:{port}"

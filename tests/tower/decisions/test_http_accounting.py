@@ -16,7 +16,7 @@ import numpy as np
 import psutil
 import pytest
 
-from cellcascade.telemetry import sliced_reader
+from cellcascade.telemetry import http_connection
 from cellcascade.tower.api import inference_api, peer_access
 from tests.cascade import draw_features
 
@@ -40,7 +40,7 @@ async def test_stall_after_reading_the_receive_age_makes_the_answer_a_fallback(t
         return (0,)
 
     await tower.activate_generation(1, threshold=0)
-    monkeypatch.setattr(sliced_reader, "_TCP_INFO", SimpleNamespace(size=56, unpack=unpack_before_stall))
+    monkeypatch.setattr(http_connection, "_TCP_INFO", SimpleNamespace(size=56, unpack=unpack_before_stall))
     _, outputs = await post_rows(draw_features(1))
     assert outputs["fallback_reason"] == ["local_deadline"]
 
@@ -60,7 +60,7 @@ async def test_age_counts_from_the_first_part_of_each_request(tower, address, mo
         return [output["data"] for output in outputs if output["name"] == "source"]
 
     await tower.activate_generation(1, threshold=0)
-    monkeypatch.setattr(sliced_reader, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
+    monkeypatch.setattr(http_connection, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
     row = draw_features(1)
     tensor = {"name": "features", "datatype": "FP32", "shape": row.shape, "data": row.tolist()}
     body = json.dumps({"inputs": [tensor]}).encode()
@@ -81,7 +81,7 @@ async def test_labels_that_are_set_in_the_response_are_counted(tower, post_rows,
         return encode_response(*arguments)
 
     monkeypatch.setattr(inference_api, "encode_response", encode_slowly)
-    monkeypatch.setattr(sliced_reader, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
+    monkeypatch.setattr(http_connection, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
     _, outputs = await post_rows(draw_features(20))
     assert set(outputs["fallback_reason"]) == reasons
     for reason in reasons - {""}:
@@ -180,8 +180,8 @@ async def test_label_is_true_at_the_write_and_a_later_stall_changes_no_answer(
     tower, post_rows, monkeypatch, stall_ms, source
 ):
     """The tower first stalls while it encodes the response, and then in the system call that sends it."""
-    encode_message = inference_api.ImmediateResponse.encode_message
-    send_message = inference_api.ImmediateResponse.send_message
+    encode_message = http_connection.Request.encode_message
+    send_message = http_connection.HttpConnection.send_message
 
     def encode_with_stall(response, *arguments):
         tower.now_ns = start_ns + stall_ms * 10**6
@@ -193,10 +193,10 @@ async def test_label_is_true_at_the_write_and_a_later_stall_changes_no_answer(
         send_message(response, message)
 
     await tower.activate_generation(1, threshold=0)
-    monkeypatch.setattr(sliced_reader, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
+    monkeypatch.setattr(http_connection, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
     _, expected = await post_rows(features := draw_features(1))
-    monkeypatch.setattr(inference_api.ImmediateResponse, "encode_message", encode_with_stall)
-    monkeypatch.setattr(inference_api.ImmediateResponse, "send_message", send_with_stall)
+    monkeypatch.setattr(http_connection.Request, "encode_message", encode_with_stall)
+    monkeypatch.setattr(http_connection.HttpConnection, "send_message", send_with_stall)
     start_ns, write_ages_ns = tower.now_ns, []
 
     _, outputs = await post_rows(features)
@@ -210,7 +210,7 @@ async def test_pipelined_request_does_not_hide_the_age_of_its_predecessor(tower,
         return ((tower.now_ns - last_sent_ns) // 10**6,)
 
     await tower.activate_generation(1, threshold=0)
-    monkeypatch.setattr(sliced_reader, "_TCP_INFO", SimpleNamespace(size=56, unpack=unpack_receive_age))
+    monkeypatch.setattr(http_connection, "_TCP_INFO", SimpleNamespace(size=56, unpack=unpack_receive_age))
     row = draw_features(1)
     body = json.dumps({"inputs": [{"name": "features", "datatype": "FP32", "shape": row.shape, "data": row.tolist()}]})
     reader, writer = await asyncio.open_connection(*address.split(":"))

@@ -43,7 +43,7 @@ async def send_requests(tower, address):
 def record_late_answers(tower, count, interval_ms, latency_ms=100):
     for _ in range(count):
         tower.now_ns += interval_ms * 10**6
-        tower.service.http_admission.record_answer(1, latency_ms * 10**6)
+        tower.service.calls.admission.record_answer(1, latency_ms * 10**6)
 
 
 async def test_excess_is_refused_while_answers_are_late_and_the_connections_stay_usable(tower, send_requests):

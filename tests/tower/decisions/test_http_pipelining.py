@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import json
 import re
+import socket
 from types import SimpleNamespace
 
 import pytest
 
-from cellcascade.telemetry import sliced_reader
+from cellcascade.telemetry import http_connection
 from tests.cascade import draw_features
 from tests.waiting import wait_until
 
@@ -32,7 +33,7 @@ async def connection(tower, address, monkeypatch):
         return sources
 
     await tower.activate_generation(1, threshold=0)
-    monkeypatch.setattr(sliced_reader, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
+    monkeypatch.setattr(http_connection, "_TCP_INFO", SimpleNamespace(size=56, unpack=lambda _: (0,)))
     reader, writer = await asyncio.open_connection(*address.split(":"))
     with contextlib.closing(writer):
         writer.write(encode_request())
@@ -47,6 +48,21 @@ async def test_later_bytes_do_not_hide_the_age_of_a_request(tower, connection, s
     tower.now_ns += 300_000_000
     connection.write(suffix)
     assert await connection.read_sources(1) == ["local_fallback"]
+
+
+async def test_request_beyond_a_full_read_keeps_the_time_at_which_the_socket_was_empty(tower, connection, monkeypatch):
+    recv = socket.socket.recv
+
+    def receive_before_stall(sock, size_bytes):
+        if len(data := recv(sock, size_bytes)) == http_connection._READ_BYTES:
+            connection.write(encode_request())
+            tower.now_ns += 300_000_000
+            connection.write(b"\r\n")
+        return data
+
+    monkeypatch.setattr(socket.socket, "recv", receive_before_stall)
+    connection.write(encode_request(http_connection._READ_BYTES))
+    assert await connection.read_sources(2) == ["local_fallback"] * 2
 
 
 async def test_request_that_starts_in_the_read_of_its_predecessor_keeps_that_time(tower, connection):

@@ -116,7 +116,8 @@ async def test_log_has_the_fallbacks_to_which_the_tower_relabels_a_late_http_res
         tower.now_ns += 70_000_000
         return np.frombuffer(b"".join(records), get_decision_dtype(CLASS_COUNT))
 
-    sent = await tower.service.build_response([0] * 60, FEATURES, lambda: 0, encode_late)
+    tower.service.calls.start_call([0] * 60, FEATURES, tower.now_ns, (finished := asyncio.Queue()).put_nowait)
+    sent = tower.service.calls.build_response(await finished.get(), encode_late)
     records = await read_log()
     assert {record.reason for record in records} == {FallbackReason.LOCAL_DEADLINE, FallbackReason.TIMEOUT}
     assert [(record.source, record.reason, record.probabilities) for record in records] == list(

@@ -1,26 +1,27 @@
 """A core site's read-only HTTP endpoints: the dashboard page, its JSON API and the fleet's metrics."""
 
 import asyncio
+import re
 import time
 from collections import deque
 from collections.abc import Callable
 from importlib.resources import files
 
 import msgspec
-from aiohttp import web
 
 from cellcascade.core.dashboard.fleet_metrics import list_core_samples, list_hub_samples
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.node.context import NodeContext
-from cellcascade.telemetry.endpoints import HttpEndpoints, build_json_response
+from cellcascade.telemetry.endpoints import HttpEndpoints, Route
+from cellcascade.telemetry.http_connection import Request, Response, build_json_response
 from cellcascade.telemetry.metrics import Sample
 from cellcascade.telemetry.problems import build_node_document, build_status_document
 from cellcascade.telemetry.summary import FleetSummary
 
 ASSET_DIRECTORY = files(__package__) / "assets"
 MEDIA_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript"}
-ASSET_HEADERS = {"Content-Security-Policy": "default-src 'self'; img-src data:", "Cache-Control": "no-cache"}
+ASSET_HEADERS = "Content-Security-Policy: default-src 'self'; img-src data:\r\nCache-Control: no-cache\r\n"
 TREND_INTERVAL_S = 10.0
 TREND_POINT_COUNT = 360
 
@@ -46,10 +47,10 @@ class Dashboard:
 
     async def run(self) -> None:
         routes = [
-            web.get("/", _get_asset),
-            *(web.get(f"/{asset.name}", _get_asset) for asset in ASSET_DIRECTORY.iterdir()),
-            web.get("/api/v1/status", self._get_status),
-            web.get("/api/v1/towers/{query:.*}", self._list_towers),
+            Route("GET", "/", _get_asset),
+            *(Route("GET", re.escape(f"/{asset.name}"), _get_asset) for asset in ASSET_DIRECTORY.iterdir()),
+            Route("GET", "/api/v1/status", self._get_status),
+            Route("GET", "/api/v1/towers/(?P<query>.*)", self._list_towers),
         ]
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(HttpEndpoints(self._context, routes, self._list_samples).run())
@@ -57,15 +58,15 @@ class Dashboard:
                 await asyncio.sleep(TREND_INTERVAL_S)
                 self._trend.append(_create_trend_point(await self._fleet_status.get_summary(), self._get_overview()))
 
-    async def _get_status(self, request: web.Request) -> web.Response:
+    async def _get_status(self, request: Request) -> Response:
         summary, core = await self._fleet_status.get_summary(), self._get_overview()
         trend = _widen_gaps([*self._trend, _create_trend_point(summary, core)])
         site = {"site_id": self._context.node_id, "trend": trend}
         return build_json_response(build_status_document(core, summary) | site)
 
-    async def _list_towers(self, request: web.Request) -> web.Response:
+    async def _list_towers(self, request: Request) -> Response:
         summarizer = self._fleet_status.create_summarizer()
-        return build_json_response(build_node_document(summarizer.list_towers(request.match_info["query"])))
+        return build_json_response(build_node_document(summarizer.list_towers(request.parameters["query"])))
 
     async def _list_samples(self) -> list[Sample]:
         summary, core = await self._fleet_status.get_summary(), self._get_overview()
@@ -83,10 +84,10 @@ class Dashboard:
         return samples
 
 
-async def _get_asset(request: web.Request) -> web.Response:
-    name = request.path.removeprefix("/") or "index.html"
+def _get_asset(request: Request) -> Response:
+    name = request.head.path.removeprefix("/") or "index.html"
     body, media_type = (ASSET_DIRECTORY / name).read_bytes(), MEDIA_TYPES[name.rpartition(".")[2]]
-    return web.Response(body=body, content_type=media_type, charset="utf-8", headers=ASSET_HEADERS)
+    return Response(body, f"Content-Type: {media_type}; charset=utf-8\r\n{ASSET_HEADERS}".encode())
 
 
 def _create_trend_point(summary: FleetSummary, core: CoreStatus | None) -> TrendPoint:

@@ -1,11 +1,10 @@
 """Refuses the excess of small HTTP requests, whose handling costs more than any model (journal/tower-overload.md).
 
-The fallback model cannot relieve such an overload, so the refusal precedes the parser.
+The fallback model cannot relieve such an overload, so the refusal precedes the decoding of the body.
 """
 
 import asyncio
 import math
-import re
 from collections import defaultdict
 from collections.abc import Callable
 
@@ -14,11 +13,6 @@ _LATE_LATENCY_NS, _TARGET_LATENCY_NS = 55_000_000, 30_000_000
 _STATE_DELAY_NS = 200_000_000
 """The limit starts after all answers have been late for this long, and ends after this long without a refusal."""
 _MIN_REQUEST_LIMIT = 8
-_INFERENCE_REQUEST = re.compile(rb"POST /v2/models/\S+/infer/? HTTP/1\.1\r\n")
-_CLOSE_HEADER = re.compile(rb"\nconnection:[^\n]*close", re.IGNORECASE)
-_BODY = b'{"error":"overloaded: the tower gets more HTTP requests than it can parse; send several rows per request"}'
-_HEAD = f"HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nContent-Length: {len(_BODY)}\r\n\r\n"
-_REFUSAL = _HEAD.encode() + _BODY
 
 
 class HttpAdmission:
@@ -33,21 +27,20 @@ class HttpAdmission:
         self._late_since_ns: int | None = None
         self._answer_ns = self._limit_end_ns = 0
 
-    def refuse_request(self, data: bytes) -> bytes | None:
-        """Return the response to the complete request `data`, or None to admit it."""
-        if self._request_limit == math.inf or not _INFERENCE_REQUEST.match(data):
-            return None
+    def admit_request(self) -> bool:
+        if self._request_limit == math.inf:
+            return True
         if (now_ns := self._get_time_ns()) > self._limit_end_ns:
             self._request_limit = math.inf
-        if self._admitted_count < self._request_limit or _CLOSE_HEADER.search(data):
+        if self._admitted_count < self._request_limit:
             if not self._admitted_count:
                 asyncio.get_running_loop().call_soon(self._finish_iteration)
             self._admitted_count += 1
-            return None
+            return True
         self._limit_end_ns = now_ns + _STATE_DELAY_NS
         self._metrics["client_errors_total:overloaded"] += 1
         self._metrics["shed_rows_total"] += 1
-        return _REFUSAL
+        return False
 
     def record_answer(self, row_count: int, latency_ns: int) -> None:
         """The tower has its own answer to each row of a request, `latency_ns` after the request arrived."""

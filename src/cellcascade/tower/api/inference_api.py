@@ -1,26 +1,25 @@
 """The Open Inference Protocol (KServe V2) endpoints. A decision type is a model, and the generation its version."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from http import HTTPStatus
 from typing import Any
 from weakref import WeakSet
 
 import numpy as np
-from aiohttp import web
-from aiohttp.typedefs import Handler
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
-from cellcascade.model.client_schema import FLAT_ROW_NAME, ClientSchema, count_rows
+from cellcascade.model.client_schema import FLAT_ROW_NAME, ClientSchema, Inputs
 from cellcascade.model.schema import IMPLICIT_INPUT_NAME, Schema
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import DELIVERY_MARGIN_NS, DecisionFlag, ErrorCode, FallbackReason, Source
 from cellcascade.protocol.labelling import unpack_record
-from cellcascade.telemetry.endpoints import HttpError, build_json_response, get_reader, read_body
-from cellcascade.tower.api.immediate_response import ImmediateResponse
+from cellcascade.telemetry.endpoints import Handler, Route, build_error_response
+from cellcascade.telemetry.http_connection import HttpConnection, HttpError, Request, Response, build_json_response
+from cellcascade.tower.api.calls import Call
 from cellcascade.tower.api.inference_metadata import (
     SERVER_METADATA,
     describe_configuration,
@@ -33,85 +32,95 @@ from cellcascade.tower.api.service import DecisionService
 DECISION_TYPES = {decision_type.label: decision_type for decision_type in DecisionType}
 SOURCE_NAMES = {source.value: source.name.lower() for source in Source}
 REASON_NAMES = {reason.value: reason.name.lower() if reason else "" for reason in FallbackReason}
+_REDUCED_PRECISION, _FALLBACK_MODEL = DecisionFlag.REDUCED_PRECISION.value, DecisionFlag.FALLBACK_MODEL.value
+_STRICT_SCHEMA, _TOLERANT_SCHEMA = ClientSchema(), ClientSchema(ignore_unknown=True)
+_REFUSAL = build_json_response(
+    {"error": "overloaded: the tower gets more HTTP requests than it can decode; send several rows per request"},
+    HTTPStatus.SERVICE_UNAVAILABLE,
+)
 
 
 class InferenceApi:
     def __init__(self, context: NodeContext, service: DecisionService) -> None:
         self._context = context
         self._service = service
-        self._permitted_connections: WeakSet[asyncio.BaseProtocol] = WeakSet()
+        self._permitted_connections: WeakSet[HttpConnection] = WeakSet()
 
-    def list_routes(self) -> list[web.RouteDef]:
-        routes: list[tuple[Callable[..., web.RouteDef], str, Handler]] = [
-            (web.get, "/v2", self._get_server_metadata),
-            (web.get, "/v2/health/live", self._get_liveness),
-            (web.get, "/v2/health/ready", self._get_readiness),
+    def list_routes(self) -> list[Route]:
+        model_path = "/v2/models/(?P<name>[^/]+)(?:/versions/(?P<version>[^/]+))?"
+        routes: list[tuple[str, str, Handler]] = [
+            ("POST", f"{model_path}/infer", self._request_decisions),
+            ("POST", f"{model_path}/outcomes", self._add_outcomes),
+            ("GET", f"{model_path}/ready", self._get_model_readiness),
+            ("GET", f"{model_path}/config", self._get_model_configuration),
+            ("GET", model_path, self._get_model_metadata),
+            ("GET", "/v2", self._get_server_metadata),
+            ("GET", "/v2/health/live", self._get_liveness),
+            ("GET", "/v2/health/ready", self._get_readiness),
         ]
-        for path in ("/v2/models/{name}", "/v2/models/{name}/versions/{version}"):
-            routes += [
-                (web.post, f"{path}/infer", self._request_decisions),
-                (web.post, f"{path}/outcomes", self._add_outcomes),
-                (web.get, f"{path}/ready", self._get_model_readiness),
-                (web.get, f"{path}/config", self._get_model_configuration),
-                (web.get, path, self._get_model_metadata),
-            ]
-        return [define_route(path + end, handler) for end in ("", "/") for define_route, path, handler in routes]
+        return [Route(method, f"{path}/?", handler) for method, path, handler in routes]
 
-    async def _get_server_metadata(self, request: web.Request) -> web.Response:
+    def _get_server_metadata(self, request: Request) -> Response:
         return build_json_response(SERVER_METADATA)
 
-    async def _get_liveness(self, request: web.Request) -> web.Response:
+    def _get_liveness(self, request: Request) -> Response:
         return build_json_response({"live": True})
 
-    async def _get_readiness(self, request: web.Request) -> web.Response:
+    def _get_readiness(self, request: Request) -> Response:
         if reason := self._service.get_unready_reason():
             # The protocol requires a 4xx status from a health endpoint that answers "false".
             return build_json_response({"live": True, "ready": False, "error": reason}, HTTPStatus.BAD_REQUEST)
         return build_json_response({"live": True, "ready": True})
 
-    async def _get_model_readiness(self, request: web.Request) -> web.Response:
+    def _get_model_readiness(self, request: Request) -> Response:
         try:
             _, decision_type = self._find_model(request)
             status = HTTPStatus.BAD_REQUEST if self._service.get_unready_reason(decision_type) else HTTPStatus.OK
         except HttpError as error:
             status = error.status if self._service.active else HTTPStatus.BAD_REQUEST
-        return build_json_response({"name": request.match_info["name"], "ready": status == HTTPStatus.OK}, status)
+        return build_json_response({"name": request.parameters["name"], "ready": status == HTTPStatus.OK}, status)
 
-    async def _get_model_metadata(self, request: web.Request) -> web.Response:
+    def _get_model_metadata(self, request: Request) -> Response:
         return build_json_response(describe_model(*self._find_model(request)))
 
-    async def _get_model_configuration(self, request: web.Request) -> web.Response:
+    def _get_model_configuration(self, request: Request) -> Response:
         return build_json_response(describe_configuration(*self._find_model(request)))
 
-    async def _request_decisions(self, request: web.Request) -> web.StreamResponse:
-        measure_age_ns = _create_age_timer(request)
-        body = await self._read_body(request, ErrorCode.WRONG_FEATURE_COUNT)
+    def _request_decisions(self, request: Request) -> Response | None:
+        calls = self._service.calls
+        if request.head.is_keep_alive and not request.is_pipelined and not calls.admission.admit_request():
+            return _REFUSAL
+        body = self._get_body(request, ErrorCode.WRONG_FEATURE_COUNT)
         model, decision_type = self._find_model(request)
-        row_count = 1
+        inputs: Inputs = {}
         try:
             header, inputs = _decode_inputs(request, body, model)
-            row_count = count_rows(inputs)
-            features = ClientSchema(ignore_unknown=header.ignore_unknown).assemble_rows(model.schema, inputs)
+            features = (_TOLERANT_SCHEMA if header.ignore_unknown else _STRICT_SCHEMA).assemble_rows(
+                model.schema, inputs
+            )
         except InputError:
-            self._service.count_errors(ErrorCode.WRONG_FEATURE_COUNT, row_count)
+            row_counts = {len(array) for array in inputs.values()}
+            self._service.count_errors(ErrorCode.WRONG_FEATURE_COUNT, row_counts.pop() if len(row_counts) == 1 else 1)
             raise
 
         def encode_decisions(local_records: list[bytes], records: list[bytes]) -> bytes:
-            self._check_records(rows := [unpack_record(record) for record in records])
-            local_rows = rows if local_records == records else [unpack_record(record) for record in local_records]
-            outputs = _list_outputs(local_rows, rows, output.class_names)
-            return response.encode_message(*encode_response(header, output.name, model.generation, outputs))
+            output = model.schema.get_output(request.parameters["name"])
+            tensors = self._list_outputs(local_records, records, output.class_names)
+            return request.encode_message(*encode_response(header, output.name, model.generation, tensors))
 
-        response = ImmediateResponse(request)
-        output = model.schema.get_output(request.match_info["name"])
-        decision_types = [int(decision_type)] * row_count
-        await self._service.build_response(
-            decision_types, features, measure_age_ns, encode_decisions, response.send_message
-        )
-        return response
+        def send_decisions(call: Call) -> None:
+            try:
+                calls.build_response(call, encode_decisions, request.connection.send_message)
+            except Exception as error:
+                request.send_response(build_error_response(self._context, error))
 
-    async def _add_outcomes(self, request: web.Request) -> web.Response:
-        body = await self._read_body(request, ErrorCode.INVALID_OUTCOME)
+        # An HTTP client has no provisional answer to fall back to, so the age includes a second delivery margin.
+        issued_ns = request.arrival_ns - DELIVERY_MARGIN_NS
+        calls.start_call([decision_type] * len(features), features, issued_ns, send_decisions)
+        return None
+
+    async def _add_outcomes(self, request: Request) -> Response:
+        body = self._get_body(request, ErrorCode.INVALID_OUTCOME)
         await self._check_outcome_access(request)
         model, decision_type = self._find_model(request)
         try:
@@ -138,13 +147,14 @@ class InferenceApi:
             raise
         return build_json_response({"row_count": len(rows)})
 
-    async def _check_outcome_access(self, request: web.Request) -> None:
+    async def _check_outcome_access(self, request: Request) -> None:
         """Outcomes train the fleet's model, so a local user needs the permission to connect to the client socket."""
-        if (transport := request.transport) is None or transport.is_closing():
-            raise ConnectionError("the client has closed the connection")
-        if (connection := transport.get_protocol()) in self._permitted_connections:
+        if (connection := request.connection) in self._permitted_connections:
             return
-        peer, local = transport.get_extra_info("peername"), transport.get_extra_info("sockname")
+        try:
+            peer, local = connection.socket.getpeername(), connection.socket.getsockname()
+        except OSError as error:
+            raise InputError("the client has closed the connection") from error
         try:
             is_permitted = await asyncio.to_thread(is_peer_permitted, peer, local, self._service.socket_path)
         except PeerLookupError as error:
@@ -159,17 +169,42 @@ class InferenceApi:
             )
         self._permitted_connections.add(connection)
 
-    async def _read_body(self, request: web.Request, code: ErrorCode) -> bytes:
+    def _get_body(self, request: Request, code: ErrorCode) -> bytes:
         """Count an oversized or damaged body as one client error of `code`."""
         try:
-            return await read_body(request)
-        except (InputError, web.HTTPRequestEntityTooLarge, web.RequestPayloadError):
+            return request.get_body()
+        except (InputError, HttpError):
             self._service.count_errors(code)
             raise
 
-    def _check_records(self, rows: list[tuple[Any, ...]]) -> None:
+    def _list_outputs(
+        self, local_records: list[bytes], records: list[bytes], class_names: tuple[str, ...]
+    ) -> list[Sequence[Any]]:
+        """Return the flat values of each output, in the order of `list_outputs`."""
+        rows, stop = list(map(unpack_record, records)), 9 + len(class_names)
+        request_ids, _, confidences, errors, sources, reasons, actions, _, flags, *_ = zip(*rows, strict=False)
+        if any(errors):
+            self._raise_row_error(errors)
+        probabilities = [value for row in rows for value in row[9:stop]]
+        local_outputs: list[Sequence[Any]] = [actions, probabilities]
+        if local_records != records:
+            rows = list(map(unpack_record, local_records))
+            local_outputs = [[row[6] for row in rows], [value for row in rows for value in row[9:stop]]]
+        return [
+            actions,
+            probabilities,
+            confidences,
+            [SOURCE_NAMES[source] for source in sources],
+            [REASON_NAMES[reason] for reason in reasons],
+            [class_names[action] for action in actions],
+            [value & _REDUCED_PRECISION > 0 for value in flags],
+            *local_outputs,
+            request_ids,
+            [value & _FALLBACK_MODEL > 0 for value in flags],
+        ]
+
+    def _raise_row_error(self, errors: tuple[int, ...]) -> None:
         """Raise the error of the first row that has one. The other rows fail with it, so they count as errors too."""
-        errors = [row[3] for row in rows]
         for row_index, code in enumerate(errors):
             if code:
                 self._service.count_errors(ErrorCode(code), errors.count(0))
@@ -177,28 +212,28 @@ class InferenceApi:
                     raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, _format_error(ErrorCode(code)))
                 raise InputError(f"{_format_error(ErrorCode(code))} (row {row_index})")
 
-    def _find_model(self, request: web.Request) -> tuple[ServedModel, DecisionType]:
+    def _find_model(self, request: Request) -> tuple[ServedModel, DecisionType]:
         """Count a POST request that fails here as one client error."""
-        name, model = request.match_info["name"], self._service.active
+        name, model = request.parameters["name"], self._service.active
         if model is None:
-            self._service.count_errors(ErrorCode.NOT_READY, request.method == "POST")
+            self._service.count_errors(ErrorCode.NOT_READY, request.head.method == "POST")
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, _format_error(ErrorCode.NOT_READY))
         if DECISION_TYPES.get(name) not in model.class_counts:
             names = ", ".join(head.decision_type.label for head in model.heads)
             message = f"unknown model {name!r}; this tower serves {names}"
-        elif (version := request.match_info.get("version")) not in (None, str(model.generation)):
+        elif (version := request.parameters.get("version")) not in (None, str(model.generation)):
             message = f"version {version!r} is not active; this tower runs {model.generation}"
         else:
             return model, DECISION_TYPES[name]
-        self._service.count_errors(ErrorCode.UNKNOWN_DECISION_TYPE, request.method == "POST")
+        self._service.count_errors(ErrorCode.UNKNOWN_DECISION_TYPE, request.head.method == "POST")
         raise HttpError(HTTPStatus.NOT_FOUND, message)
 
 
 def _decode_inputs(
-    request: web.Request, body: bytes, model: ServedModel
+    request: Request, body: bytes, model: ServedModel
 ) -> tuple[InferenceRequest, dict[str, NDArray[Any]]]:
     """A single row of `features` may omit its row axis."""
-    header, inputs = decode_request(request.headers, body)
+    header, inputs = decode_request(request.head.headers, body)
     if IMPLICIT_INPUT_NAME in inputs and model.schema.inputs[0].shape:
         inputs[IMPLICIT_INPUT_NAME] = np.atleast_2d(inputs[IMPLICIT_INPUT_NAME])
     if inputs.keys() - {"labels"} == {IMPLICIT_INPUT_NAME} and _spans_inputs(model.schema, inputs[IMPLICIT_INPUT_NAME]):
@@ -216,34 +251,6 @@ def _spans_inputs(schema: Schema, features: NDArray[Any]) -> bool:
     items = [item for item in schema.inputs if item.dtype == "float32"]
     is_first = len(items) > 1 and items[0].name == IMPLICIT_INPUT_NAME
     return is_first and features.ndim == 2 and features.shape[1] > items[0].value_count
-
-
-def _create_age_timer(request: web.Request) -> Callable[[], int]:
-    """An HTTP client has no provisional answer to fall back to, so the age includes a second delivery margin."""
-    if (reader := get_reader(request)) is None:
-        return lambda: DELIVERY_MARGIN_NS
-    measure_age_ns = reader.create_age_timer()
-    return lambda: measure_age_ns() + DELIVERY_MARGIN_NS
-
-
-def _list_outputs(
-    local_rows: list[tuple[Any, ...]], rows: list[tuple[Any, ...]], class_names: tuple[str, ...]
-) -> dict[str, Sequence[Any]]:
-    """Return the flat values of each output."""
-    request_ids, _, confidences, _, sources, reasons, actions, _, flags, *_ = zip(*rows, strict=False)
-    return {
-        "action": actions,
-        "probabilities": [value for row in rows for value in row[9 : 9 + len(class_names)]],
-        "tower_confidence": confidences,
-        "source": [SOURCE_NAMES[source] for source in sources],
-        "fallback_reason": [REASON_NAMES[reason] for reason in reasons],
-        "action_name": [class_names[action] for action in actions],
-        "is_reduced_precision": [value == DecisionFlag.REDUCED_PRECISION for value in flags],
-        "local_action": [row[6] for row in local_rows],
-        "local_probabilities": [value for row in local_rows for value in row[9 : 9 + len(class_names)]],
-        "request_id": request_ids,
-        "is_fallback_model": [value == DecisionFlag.FALLBACK_MODEL for value in flags],
-    }
 
 
 def _format_error(code: ErrorCode) -> str:

@@ -12,13 +12,15 @@ from numpy.typing import NDArray
 
 from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.model.schema import MAX_RANK, MAX_VALUE_COUNT
-from cellcascade.telemetry.endpoints import MAX_REQUEST_BYTES
+from cellcascade.telemetry.http_connection import JSON_HEADERS
+from cellcascade.telemetry.http_parser import MAX_REQUEST_BYTES
 
 MAX_ROW_COUNT = 1024
 MAX_ELEMENT_COUNT = 32 * MAX_ROW_COUNT
 """Limits of the features of one request. Decoding or queueing more would delay the decisions of other clients."""
 _MAX_JSON_CONTAINER_COUNT = 8 * MAX_ROW_COUNT
 _MAX_JSON_VALUE_COUNT = 2 * MAX_ELEMENT_COUNT
+_MAX_CACHED_HEADER_BYTES = 4096
 HEADER_LENGTH_NAME = "Inference-Header-Content-Length"
 DTYPES = {
     f"{name}{8 * size_bytes}": np.dtype(f"<{kind}{size_bytes}")
@@ -78,25 +80,32 @@ class InferenceRequest(msgspec.Struct):
         return bool(self.parameters and self.parameters.ignore_unknown)
 
 
+class OutputTensor(msgspec.Struct, omit_defaults=True, gc=False):
+    name: str
+    datatype: str
+    shape: tuple[int, ...]
+    data: Sequence[Any] | None = None
+    parameters: dict[str, int] | None = None
+
+
+class InferenceResponse(msgspec.Struct, gc=False):
+    model_name: str
+    model_version: str
+    id: str
+    outputs: list[OutputTensor]
+
+
 _ALL_OUTPUTS = [RequestedOutput(name) for name in _OUTPUT_DATATYPES]
 _REQUEST_DECODER = msgspec.json.Decoder(InferenceRequest)
 
 
-def decode_request(headers: Mapping[str, str], data: bytes) -> tuple[InferenceRequest, dict[str, NDArray[Any]]]:
+def decode_request(headers: Mapping[str, str], body: bytes) -> tuple[InferenceRequest, dict[str, NDArray[Any]]]:
     """Return the request object and its tensors by name. Only `labels` may have strings, as an object array."""
-    body = memoryview(data)
     length_text = headers.get(HEADER_LENGTH_NAME, str(len(body)))
     if not length_text.isdecimal() or len(length_text) > 9 or (offset := int(length_text)) > len(body):
         raise InputError(f"{HEADER_LENGTH_NAME} must be a number up to the body size ({len(body)})")
-    _check_json_size(body[:offset])
-    try:
-        header = _REQUEST_DECODER.decode(body[:offset])
-    except DECODE_ERRORS as error:
-        raise InputError(f"invalid inference request: {error}") from error
-    _check_sizes(header.inputs)
-    for output in header.outputs or ():
-        if output.name not in _OUTPUT_DATATYPES:
-            raise InputError(f"unknown output {output.name!r}; expected one of {', '.join(_OUTPUT_DATATYPES)}")
+    is_repeatable = offset < min(len(body), _MAX_CACHED_HEADER_BYTES)  # The values follow the JSON object.
+    header = (_decode_cached_header if is_repeatable else _decode_header)(body[:offset])
     arrays = {}
     for tensor in header.inputs:
         if tensor.name in arrays:
@@ -109,7 +118,23 @@ def decode_request(headers: Mapping[str, str], data: bytes) -> tuple[InferenceRe
     return header, arrays
 
 
-def _check_json_size(text: memoryview) -> None:
+def _decode_header(text: bytes) -> InferenceRequest:
+    _check_json_size(text)
+    try:
+        header = _REQUEST_DECODER.decode(text)
+    except DECODE_ERRORS as error:
+        raise InputError(f"invalid inference request: {error}") from error
+    _check_sizes(header.inputs)
+    for output in header.outputs or ():
+        if output.name not in _OUTPUT_DATATYPES:
+            raise InputError(f"unknown output {output.name!r}; expected one of {', '.join(_OUTPUT_DATATYPES)}")
+    return header
+
+
+_decode_cached_header = lru_cache(maxsize=32)(_decode_header)
+
+
+def _check_json_size(text: bytes) -> None:
     """Count punctuation, because the decoder checks the length of an array only after it has built every element."""
     if len(text) > _MAX_JSON_CONTAINER_COUNT:
         commas, arrays, objects = (np.count_nonzero(np.frombuffer(text, np.uint8) == mark) for mark in b",[{")
@@ -135,7 +160,7 @@ def _check_sizes(tensors: list[InputTensor]) -> None:
             )
 
 
-def _decode_tensor(tensor: InputTensor, binary_data: memoryview | None) -> NDArray[Any]:
+def _decode_tensor(tensor: InputTensor, binary_data: bytes | None) -> NDArray[Any]:
     if tensor.datatype not in DTYPES and (tensor.name, tensor.datatype) != ("labels", "BYTES"):
         raise InputError(f"input {tensor.name!r} has datatype {tensor.datatype!r}; expected one of {', '.join(DTYPES)}")
     if (binary_data is None) == (tensor.data == _NULL):
@@ -169,10 +194,10 @@ def _get_data_decoder(element_type: Any, rank: int) -> msgspec.json.Decoder[Any]
     return msgspec.json.Decoder(data_type)
 
 
-def _decode_binary_data(tensor: InputTensor, data: memoryview) -> NDArray[Any]:
+def _decode_binary_data(tensor: InputTensor, binary_data: bytes) -> NDArray[Any]:
     if tensor.datatype != "BYTES":
-        return np.frombuffer(data, DTYPES[tensor.datatype])
-    values: list[str] = []
+        return np.frombuffer(binary_data, DTYPES[tensor.datatype])
+    values, data = list[str](), memoryview(binary_data)
     while data:
         stop = 4 + int.from_bytes(data[:4], "little")
         if stop > len(data) or len(values) == MAX_ROW_COUNT:
@@ -187,30 +212,37 @@ def list_outputs(class_count: int) -> list[tuple[str, str, tuple[int, ...]]]:
     return [(*item, (class_count,) if "probabilities" in item[0] else ()) for item in _OUTPUT_DATATYPES.items()]
 
 
+@lru_cache(maxsize=64)
+def _list_shapes(row_count: int, class_count: int) -> list[tuple[int, ...]]:
+    return [(row_count, *shape) for _, _, shape in list_outputs(class_count)]
+
+
 def encode_response(
-    request: InferenceRequest, model_name: str, generation: int, tensors: Mapping[str, Sequence[Any]]
-) -> tuple[dict[str, object], bytes]:
-    """Return the headers and the body with the `tensors` that `request` selects, each in the form that it asks for."""
-    outputs, binary_parts, row_count = [], [], len(tensors["action"])
+    request: InferenceRequest, model_name: str, generation: int, tensors: Sequence[Sequence[Any]]
+) -> tuple[bytes, bytes]:
+    """Return the body and the header lines, with the outputs that `request` selects in the form that it asks for.
+
+    `tensors` has the flat values of each output, in the order of `list_outputs`.
+    """
+    shapes = _list_shapes(len(tensors[0]), len(tensors[1]) // len(tensors[0]))
+    outputs, binary_parts = list(map(OutputTensor, _OUTPUT_DATATYPES, _OUTPUT_DATATYPES.values(), shapes, tensors)), []
     is_binary_default = request.parameters and request.parameters.binary_data_output
-    for requested in request.outputs or _ALL_OUTPUTS:
-        values, datatype = tensors[requested.name], _OUTPUT_DATATYPES[requested.name]
-        shape = (row_count,) if len(values) == row_count else (row_count, len(values) // row_count)
-        output: dict[str, object] = {"name": requested.name, "datatype": datatype, "shape": shape}
-        is_binary = requested.parameters and requested.parameters.binary_data
-        if is_binary_default if is_binary is None else is_binary:
-            binary_parts.append(_encode_binary_data(datatype, values))
-            output["parameters"] = {"binary_data_size": len(binary_parts[-1])}
-        else:
-            output["data"] = values
-        outputs.append(output)
-    header = msgspec.json.encode(
-        {"model_name": model_name, "model_version": str(generation), "id": request.id or "", "outputs": outputs}
-    )
+    if request.outputs or is_binary_default:
+        outputs_by_name, outputs = dict(zip(_OUTPUT_DATATYPES, outputs, strict=True)), []
+        for requested in request.outputs or _ALL_OUTPUTS:
+            output, is_binary = (
+                outputs_by_name[requested.name],
+                requested.parameters and requested.parameters.binary_data,
+            )
+            if is_binary_default if is_binary is None else is_binary:
+                binary_parts.append(part := _encode_binary_data(output.datatype, output.data or ()))
+                output = OutputTensor(output.name, output.datatype, output.shape, None, {"binary_data_size": len(part)})
+            outputs.append(output)
+    header = msgspec.json.encode(InferenceResponse(model_name, str(generation), request.id or "", outputs))
     if not binary_parts:
-        return {"Content-Type": "application/json"}, header
-    body = b"".join([header, *binary_parts])
-    return {"Content-Type": "application/octet-stream", HEADER_LENGTH_NAME: len(header)}, body
+        return header, JSON_HEADERS
+    lines = f"Content-Type: application/octet-stream\r\n{HEADER_LENGTH_NAME}: {len(header)}\r\n"
+    return b"".join([header, *binary_parts]), lines.encode()
 
 
 def _encode_binary_data(datatype: str, values: Sequence[Any]) -> bytes:

@@ -1,7 +1,6 @@
 """The tower's decision path: client requests in, local inference and the gate, decisions or escalations out."""
 
 import asyncio
-import math
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -13,20 +12,12 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, LabelledRows, Model
 from cellcascade.node.context import NodeContext
-from cellcascade.protocol.client import (
-    DELIVERY_MARGIN_NS,
-    ErrorCode,
-    Records,
-    get_decision_dtype,
-    get_request_struct,
-)
-from cellcascade.protocol.labelling import PendingCall, ResultT, get_fallback_reason, label_record, split_records
-from cellcascade.protocol.request_ids import allocate_request_ids
+from cellcascade.protocol.client import ErrorCode, Records, get_decision_dtype
 from cellcascade.telemetry.actions import ACTION_KEYS
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.api.arrival_clock import ArrivalClock
+from cellcascade.tower.api.calls import Call, Calls
 from cellcascade.tower.api.client_listener import ClientListener
-from cellcascade.tower.api.http_admission import HttpAdmission
 from cellcascade.tower.api.native_api import NativeApi
 from cellcascade.tower.decisions.decider import MAX_QUEUED_ROWS, Decider
 from cellcascade.tower.decisions.history import DecisionHistory
@@ -56,7 +47,6 @@ class DecisionService:
         self._context = context
         self._on_outcomes = on_outcomes
         self._get_time_ns = get_time_ns
-        self.http_admission = HttpAdmission(context.metrics, get_time_ns)
         self.arrival_clock = clock = ArrivalClock(get_time_ns)
         self._decider = Decider(
             context.metrics, self.replay.recent_rows, self.history, get_time_ns, clock.start, account
@@ -64,6 +54,8 @@ class DecisionService:
         self.queue_requests, self.reject_requests = self._decider.queue_requests, self._decider.reject_requests
         self.count_errors, self.has_backlog = self._decider.count_errors, self._decider.queue.has_backlog
         self._steps = StepLoop(context, link, self._decider, account, get_time_ns)
+        self.schedule_poll = self._steps.schedule_poll
+        self.calls = Calls(context.metrics, self._decider, self.history, self._steps.request_step, get_time_ns)
         self.listener = ClientListener(
             context, socket_path, NativeApi(self).handle_frames, self._steps, get_time_ns, clock
         )
@@ -139,55 +131,11 @@ class DecisionService:
         def join_records(local_records: list[bytes], records: list[bytes]) -> Records:
             return np.frombuffer(b"".join([record.ljust(dtype.itemsize, b"\0") for record in records]), dtype)
 
-        type_list = np.broadcast_to(decision_types, len(features)).tolist()
-        return await self.build_response(type_list, features, lambda: age_ns, join_records)
-
-    async def build_response(
-        self,
-        decision_types: list[int],
-        features: Floats,
-        measure_age_ns: Callable[[], int],
-        encode: Callable[[list[bytes], list[bytes]], ResultT],
-        send: Callable[[ResultT], None] | None = None,
-    ) -> ResultT:
-        """Return `encode` of the local and the final records of one generation. The labels are true after encoding."""
-        arrival_ns = self._get_time_ns()  # First, so that a stall before the next line counts as age.
-        issued_ns = arrival_ns - measure_age_ns()
-        call, finished = PendingCall(allocate_request_ids(len(features)), issued_ns), asyncio.Event()
-        counted_records: dict[int, bytes] = {}
-        encoded_records: list[bytes] = []
-
-        def store_records(width: int, payload: bytes) -> None:
-            # Unlike a native client, this caller need not label again, so it gets the larger margin.
-            label_age_ns = self._get_time_ns() - issued_ns + DELIVERY_MARGIN_NS
-            was_unanswered = call.return_at_ns == math.inf
-            for request_id, is_provisional, record in split_records(width, payload):
-                counted_records[request_id] = record
-                call.add_record(request_id, is_provisional, label_record(record, None, label_age_ns))
-            if was_unanswered and call.return_at_ns < math.inf:
-                self.http_admission.record_answer(len(features), label_age_ns - DELIVERY_MARGIN_NS)
-            if call.return_at_ns == -math.inf:
-                finished.set()
-
-        def encode_records(records: list[bytes]) -> ResultT:
-            encoded_records[:] = records
-            return encode(local_records, records)
-
-        if len(features):
-            pack, rows = get_request_struct(features.shape[1]).pack, enumerate(decision_types)
-            requests = [
-                pack(call.request_ids[index], issued_ns, item, features[index].tobytes()) for index, item in rows
-            ]
-            self.queue_requests(features.shape[1], b"".join(requests), store_records, (arrival_ns, arrival_ns))
-            self._steps.request_step()
-            await finished.wait()
-        local_records = call.list_local_records()
-        result = call.build_result(encode_records, self._get_time_ns, send)
-        for request_id, record in zip(call.request_ids, encoded_records, strict=True):
-            if record != counted_records[request_id]:  # It became a fallback after the decision path had counted it.
-                self._context.metrics[f"fallbacks_total:{get_fallback_reason(record).name.lower()}"] += 1
-                self.history.replace_record(record)
-        return result
+        if not len(features):
+            return join_records([], [])
+        type_list, finished = np.broadcast_to(decision_types, len(features)).tolist(), asyncio.Queue[Call]()
+        self.calls.start_call(type_list, features, self._get_time_ns() - age_ns, finished.put_nowait)
+        return self.calls.build_response(await finished.get(), join_records)
 
     def add_outcomes(self, rows: LabelledRows) -> None:
         """Pass `rows`, which have the active generation's schema, on for training, or raise InputError."""

@@ -54,8 +54,6 @@ class Decider:
         """The generation for new requests. None while the tower is not ready."""
         self.health: ModelHealth
         """Of `active`."""
-        self.batch_caller_count = 0
-        """Of the latest batch."""
         self.call_time_s = 0.0
         """The usual duration of a model call, which stalls hardly affect."""
         self._metrics = metrics
@@ -105,7 +103,6 @@ class Decider:
 
     def _answer_batch(self, chunks: list[Chunk], uncertain_rows: list[UncertainRow]) -> None:
         model, requests = chunks[0][0], [request for chunk in chunks for request in chunk[3]]
-        self.batch_caller_count = len(chunks)
         decision_types = bytes(map(_get_decision_type, requests))
         if not model.class_counts.keys() >= set(decision_types):
             requests = [request for chunk in chunks for request in self._remove_unknown_types(chunk)]

@@ -27,8 +27,6 @@ _QUEUE_TIME_S, _QUEUE_SLACK_SHARE = 0.010, 1 / 4
 """An overloaded tower queues this much work, and at most this share of the time that an escalation can wait."""
 _MAX_PAUSE_SHARE = 0.2
 """Of the duration of a step. The model waits at most this long for hub answers."""
-_BATCH_DELAY_SHARE = 0.3
-"""After a batch with several callers, HTTP requests accumulate for this share of the tick."""
 
 
 class EscalationLink(Protocol):
@@ -77,7 +75,14 @@ class StepLoop:
 
     def request_step(self) -> None:
         """Decide the queued rows soon."""
-        self._timer.set_time(min(self._batch_s, self._step_s))
+        if not self._is_in_step:
+            self._timer.set_time(min(self._batch_s, self._step_s))
+
+    def schedule_poll(self, poll: Callable[[], None]) -> None:
+        """Run `poll` at the next tick, for a caller that need not be followed by a step."""
+        self.polls.append(poll)
+        if self._tick_s == math.inf:
+            self.request_step()
 
     def is_step_pending(self) -> bool:
         """Return whether the timer is about to decide queued rows, or to run the first step of a new model."""
@@ -105,9 +110,7 @@ class StepLoop:
             queue_time_s = _QUEUE_SLACK_SHARE * escalator.schedule.slack_s
             decider.queue.max_standing_time_s = queue_time_s if 0 < queue_time_s < _QUEUE_TIME_S else _QUEUE_TIME_S
             decider.decide_batch(escalator.rows)
-            now_s = self._get_time_ns() / 1e9
-            is_concurrent = decider.batch_caller_count > 1 and not decider.queued_row_count
-            self._batch_s = now_s + _BATCH_DELAY_SHARE * escalator.schedule.tick_s if is_concurrent else -math.inf
+            now_s, self._batch_s = self._get_time_ns() / 1e9, -math.inf
         is_due = max(now_s, due_s) + TIMER_RESOLUTION_S > self._step_s
         is_due = is_due or now_s + escalator.schedule.tick_s / 2 > self._transfer_s
         if is_due:

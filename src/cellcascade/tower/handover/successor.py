@@ -30,7 +30,6 @@ class Successor:
         """Return once the predecessor has exited, with or without a Commit. Raise InputError if it keeps serving."""
         for tower in self._towers.values():
             tower.link.set_budget_part(BudgetPart.DRAINING)  # The buckets stay empty until the Grant.
-            await tower.endpoints.prepare_application()
         try:
             async with asyncio.timeout(PREPARATION_TIMEOUT_S):
                 commit = await self._prepare_takeover(channel)
@@ -80,7 +79,7 @@ class Successor:
             ready_workers = {key: tower.probe_workers() for key, tower in towers.items()}
             channel.send_message(Status(generations, ready_workers, data_inodes))
             while isinstance((received := await channel.receive_message())[0], Transfer):
-                await self._handle_transfer(received[0], received[1])
+                self._handle_transfer(received[0], received[1])
             match received[0]:
                 case Offer(manifests):
                     await self._load_generations(manifests)
@@ -108,11 +107,11 @@ class Successor:
             while True:
                 message, descriptor = await channel.receive_message()
                 if isinstance(message, Transfer) and message.tower_id in self._towers:
-                    await self._handle_transfer(message, descriptor)
+                    self._handle_transfer(message, descriptor)
 
-    async def _handle_transfer(self, transfer: Transfer, descriptor: int | None) -> None:
+    def _handle_transfer(self, transfer: Transfer, descriptor: int | None) -> None:
         tower = self._towers[transfer.tower_id]
         if isinstance(transfer.state, DataLock):
             tower.directories.lock_descriptor = descriptor
         else:
-            await tower.adopt_state(transfer.state, descriptor)
+            tower.adopt_state(transfer.state, descriptor)

@@ -6,7 +6,7 @@ import pytest
 from aiohttp.http import HttpRequestParser
 
 from cellcascade.errors import InputError
-from cellcascade.telemetry.request_framing import MAX_BUFFERED_BYTES, RequestFraming
+from cellcascade.telemetry.http_parser import MAX_HEAD_BYTES, MAX_REQUEST_BYTES, RequestParser
 
 REQUESTS = [
     b"OPTIONS * HTTP/1.1\r\nX-Content-Length: 7\r\n\r\n",
@@ -17,15 +17,24 @@ REQUESTS = [
 ]
 
 
+def parse_stream(stream, draw_read_bytes):
+    """Return the end offset, the head and the body of each request."""
+    parser, requests, offset, is_in_request = RequestParser(), [], 0, False
+    while offset < len(stream):
+        data = stream[offset : (offset := min(offset + draw_read_bytes(), len(stream)))]
+        while data := data if is_in_request else data.lstrip(b"\r\n"):
+            head, body, data = parser.parse_request(data)
+            if not (is_in_request := head is None):
+                requests.append((offset - len(data), head, body))
+    return requests
+
+
 @pytest.mark.parametrize("read_bytes", [1, 3, 1000])
 @pytest.mark.parametrize("separator", [b"", b"\r\n", b"\r\n\r\n"])
-def test_boundaries_enclose_each_request(read_bytes, separator):
-    stream, framing, boundaries = separator.join(REQUESTS), RequestFraming(), []
-    for offset in range(0, len(stream), read_bytes):
-        boundaries += framing.find_boundaries(stream[offset : offset + read_bytes])
-    offsets, start_flags = zip(*boundaries, strict=True)
-    assert start_flags == (True, False) * len(REQUESTS)
-    assert [stream[start:end] for start, end in zip(offsets[::2], offsets[1::2], strict=True)] == REQUESTS
+def test_each_request_ends_at_its_last_byte(read_bytes, separator):
+    offsets, _, bodies = zip(*parse_stream(separator.join(REQUESTS), lambda: read_bytes), strict=True)
+    assert list(offsets) == [len(separator.join(REQUESTS[: index + 1])) for index in range(len(REQUESTS))]
+    assert bodies == (b"", b"\r\n\r\nab", b"\r\n0\r\n\r\nabc", b"", b"")
 
 
 def draw_request(random):
@@ -38,6 +47,7 @@ def draw_request(random):
         return name + b":" + random.choice([b"", b" ", b"\t ", b"  "]) + value + b"\r\n"
 
     others = [b"X-Content-Length: 3\r\n", b"Via: transfer-encoding: chunked\r\n", b"Expect: 100-continue\r\n"]
+    others += [b"Empty:\r\n", b"Blank:  \r\n"]
     fields, body = [b"Host: tower\r\n", *random.sample(others, random.randint(0, 3))], b""
     if (kind := random.choice(["empty", "length", "chunks"])) == "length":
         body = draw_body()
@@ -58,28 +68,30 @@ async def test_requests_end_where_aiohttp_ends_them(seed):
     stream = b"".join(draw_request(random) for _ in range(100))
     parser, expected, payload = HttpRequestParser(Mock(), asyncio.get_running_loop(), 1 << 16), [], None
     for index in range(len(stream)):
-        for _, body in parser.feed_data(stream[index : index + 1])[0]:
-            payload = body
+        for message, body in parser.feed_data(stream[index : index + 1])[0]:
+            head, payload = message, body
         if payload is not None and payload.is_eof():
-            expected.append(index + 1)
+            expected.append((index + 1, head.method, head.path, await payload.read()))
             payload = None
 
-    framing, boundaries, offset = RequestFraming(), [], 0
-    while offset < len(stream):
-        size_bytes = random.choice([1, 2, 5, 50, 4096])
-        boundaries += framing.find_boundaries(stream[offset : offset + size_bytes])
-        offset += size_bytes
+    requests = parse_stream(stream, lambda: random.choice([1, 2, 5, 50, 4096]))
 
     assert len(expected) == 100
-    assert [offset for offset, is_start in boundaries if not is_start] == expected
+    assert [(offset, head.method, head.path, body) for offset, head, body in requests] == expected
 
 
-@pytest.mark.parametrize("prefix", [b"POST /", b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;"])
-def test_endless_line_exceeds_the_buffer_limit(prefix):
+def test_endless_head_exceeds_the_buffer_limit():
     with pytest.raises(InputError, match="exceeds"):
-        list(RequestFraming().find_boundaries(prefix + b"a" * MAX_BUFFERED_BYTES))
+        RequestParser().parse_request(b"POST /" + b"a" * MAX_HEAD_BYTES)
 
 
-def test_body_is_not_buffered():
-    data = b"POST / HTTP/1.1\r\nContent-Length: 99999999\r\n\r\n" + bytes(2 * MAX_BUFFERED_BYTES)
-    assert list(RequestFraming().find_boundaries(data)) == [(0, True)]
+def test_endless_chunk_extension_is_not_buffered():
+    parser = RequestParser()
+    parser.parse_request(b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;")
+    assert parser.parse_request(b"a" * 2 * MAX_REQUEST_BYTES) == (None, None, b"")
+    assert parser.parse_request(b"\r\nb\r\n0\r\n\r\n")[1] == b"b"
+
+
+def test_oversized_body_is_refused_before_it_arrives():
+    head, body, _ = RequestParser().parse_request(b"POST / HTTP/1.1\r\nContent-Length: 99999999\r\n\r\n")
+    assert (head.body_bytes, body) == (99999999, None)

@@ -1,0 +1,95 @@
+"""The calls of clients inside the tower's process, such as the HTTP API."""
+
+import asyncio
+import math
+from collections import defaultdict
+from collections.abc import Callable
+
+from cellcascade.model.spec import Floats
+from cellcascade.protocol.client import DELIVERY_MARGIN_NS, get_request_struct
+from cellcascade.protocol.labelling import PendingCall, ResultT, get_fallback_reason, label_record, split_records
+from cellcascade.protocol.request_ids import allocate_request_ids
+from cellcascade.tower.api.http_admission import HttpAdmission
+from cellcascade.tower.decisions.decider import Decider
+from cellcascade.tower.decisions.history import DecisionHistory
+
+
+class Call(PendingCall):
+    def __init__(self, calls: "Calls", row_count: int, issued_ns: int, on_finished: Callable[["Call"], None]) -> None:
+        super().__init__(allocate_request_ids(row_count), issued_ns)
+        self.on_finished = on_finished
+        self.counted_records: dict[int, bytes] = {}
+        """The records as the decision path has counted and logged them."""
+        self._calls = calls
+
+    def store_records(self, width: int, payload: bytes) -> None:
+        age_ns, previous_count = self._calls.get_time_ns() - self._issued_ns, len(self.counted_records)
+        for request_id, is_provisional, record in split_records(width, payload):
+            self.counted_records[request_id] = record
+            # Unlike a native client, this caller need not label again, so it gets the larger margin.
+            self.add_record(request_id, is_provisional, label_record(record, None, age_ns + DELIVERY_MARGIN_NS))
+        if previous_count < len(self.counted_records) == len(self.request_ids):
+            self._calls.admission.record_answer(len(self.request_ids), age_ns)
+        if self.return_at_ns == -math.inf:
+            self._calls.finish_call(self)
+
+
+class Calls:
+    def __init__(
+        self,
+        metrics: defaultdict[str, float],
+        decider: Decider,
+        history: DecisionHistory,
+        request_step: Callable[[], None],
+        get_time_ns: Callable[[], int],
+    ) -> None:
+        self.admission = HttpAdmission(metrics, get_time_ns)
+        self.get_time_ns = get_time_ns
+        self._metrics = metrics
+        self._decider = decider
+        self._history = history
+        self._request_step = request_step
+        self._finished_calls: list[Call] = []
+
+    def start_call(
+        self, decision_types: list[int], features: Floats, issued_ns: int, on_finished: Callable[[Call], None]
+    ) -> None:
+        """Queue at least one row. `on_finished` runs after the step that gives the last row its final record."""
+        (row_count, width), now_ns = features.shape, self.get_time_ns()
+        call, pack, requests = Call(self, row_count, issued_ns, on_finished), get_request_struct(width).pack, []
+        data, row_bytes = features.tobytes(), 4 * width
+        for index, request_id in enumerate(call.request_ids):
+            row = data[index * row_bytes : (index + 1) * row_bytes]
+            requests.append(pack(request_id, issued_ns, decision_types[index], row))
+        self._decider.queue_requests(width, b"".join(requests), call.store_records, (now_ns, now_ns))
+        self._request_step()
+
+    def finish_call(self, call: Call) -> None:
+        if not self._finished_calls:
+            asyncio.get_running_loop().call_soon(self._report_finished_calls)
+        self._finished_calls.append(call)
+
+    def build_response(
+        self,
+        call: Call,
+        encode: Callable[[list[bytes], list[bytes]], ResultT],
+        send: Callable[[ResultT], None] | None = None,
+    ) -> ResultT:
+        """Return `encode` of the local and the final records. The labels are true after encoding."""
+        local_records, sent_records = call.list_local_records(), list[bytes]()
+
+        def encode_records(records: list[bytes]) -> ResultT:
+            sent_records[:] = records
+            return encode(local_records, records)
+
+        result = call.build_result(encode_records, self.get_time_ns, send)
+        for request_id, record in zip(call.request_ids, sent_records, strict=True):
+            if record != call.counted_records[request_id]:  # It became a fallback after it was counted.
+                self._metrics[f"fallbacks_total:{get_fallback_reason(record).name.lower()}"] += 1
+                self._history.replace_record(record)
+        return result
+
+    def _report_finished_calls(self) -> None:
+        calls, self._finished_calls = self._finished_calls, []
+        for call in calls:
+            call.on_finished(call)

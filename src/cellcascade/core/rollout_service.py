@@ -1,10 +1,10 @@
 """Serves the commands that advance a rollout or end a shadow run."""
 
 import asyncio
-from typing import Any
 
 from msgspec.structs import replace
 
+from cellcascade.core.audit import log_command
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.release.importer import LONG_POLL_S, Importer
 from cellcascade.core.release.releaser import Releaser
@@ -67,7 +67,7 @@ class RolloutService:
         if not request.selector:
             state = base.state.release_head(rollout.generation, is_trial_enforced=True)
         await self._replica.commit_release(base, state.add_request(request.request_id))
-        self._log_command(peer, "promote", base, rollout.generation, selector=request.selector)
+        self._log_command(peer, "promote", rollout.generation, request.selector)
         return PublishProgress(rollout.generation)
 
     async def _start_trial(self, peer: Peer, request: PromoteRequest, base: Snapshot, number: int) -> PublishProgress:
@@ -84,7 +84,10 @@ class RolloutService:
             plan=RolloutPlan(request.selector, is_held=True) if request.selector or request.is_held else None,
             promoted_shadow=number,
         )
-        return await self._importer.handle_publish(peer, publication)
+        progress = await self._importer.handle_publish(peer, publication)
+        if progress.generation:
+            self._log_command(peer, "promote", progress.generation, request.selector)
+        return progress
 
     async def _end_shadow_run(self, peer: Peer, request: messages.EndShadowRequest) -> Empty:
         base = await self._read_snapshot()
@@ -95,11 +98,14 @@ class RolloutService:
             # Unlike other commands on the models, this one leaves what a recovery still awaits.
             awaited = {name: getattr(state, name) for name in ("interrupted_import", "lost_generations")}
             await self._replica.commit_state(base, replace(state.add_request(request.request_id), **awaited))
-            self._log_command(peer, "rollback --shadow", base, number)
+            self._log_command(peer, "rollback --shadow", number)
         return Empty()
 
-    def _log_command(self, peer: Peer, command: str, base: Snapshot, number: int, **fields: Any) -> None:
-        self._context.log.emit_event("operator_command", operator=peer.node_id, command=command, **fields)
+    def _log_command(self, peer: Peer, command: str, number: int, selector: str = "") -> None:
+        model_hash = self._replica.snapshot.get_content_hash(number)
+        log_command(
+            self._context.log, peer.node_id, command, generation=number, model_hash=model_hash, selector=selector
+        )
 
 
 def _get_rollout(state: CoreState, first_generation: int) -> Rollout:

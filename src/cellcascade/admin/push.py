@@ -1,6 +1,7 @@
 """Sends a deployment's settings down the tree, follows their progress, and reverts them if they cut nodes off."""
 
 import asyncio
+import contextlib
 import secrets
 import time
 from collections import Counter
@@ -94,6 +95,7 @@ class Push:
         await self._check_removed_hubs(previous)
         await self._read_progress()
         self._check_moves(previous)
+        await self._check_added_towers(previous)
         unsent_records = deployment.list_issued()[state.sent_record_count :]
         deployment.adopt_revocations(core_fleet, {record.serial for record in unsent_records if record.is_renewal})
         if state.key_step != deployment.authority.step_count:  # The command of that step may have been interrupted.
@@ -307,6 +309,19 @@ class Push:
             f"{consequence}, because {cause}. If the hub is destroyed, run `fleet retire-hub {hub.id} --destroyed`, or "
             f"`fleet push --discard-hub {hub.id}`"
         )
+
+    async def _check_added_towers(self, previous: Fleet) -> None:
+        """A rollout's `TowerSet` may contain a new tower by chance. A push must also work while no site leads."""
+        if added_ids := self._deployment.fleet.towers_by_id.keys() - previous.towers_by_id.keys():
+            release = None
+            with contextlib.suppress(CallError):
+                release = (await CoreClient(self._deployment.fleet, self._transport).get_status()).release
+            rollout = release.rollout if release and not release.get_shadow() else None
+            if rollout and (tower_ids := [key for key in added_ids if key in rollout.towers]):
+                raise InputError(
+                    f"{format_list(tower_ids)} would join the waves of generation {rollout.generation}; "
+                    "add them after its `promote` or `rollback`, or under other IDs"
+                )
 
     def _check_replaced_hubs(self, running: Fleet) -> None:
         """Towers would keep polling a revoked hub that still answers, and never get its new addresses."""

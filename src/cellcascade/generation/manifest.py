@@ -176,6 +176,9 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
         """Return the import whose tower model the towers of `rollout` score without serving it."""
         return self.rollout.generation if self.rollout and self.rollout.is_shadow else None
 
+    def get_tower_shadow(self, tower_id: str) -> int | None:
+        return self.get_shadow() if self.rollout and tower_id in self.rollout.towers else None
+
     def list_required_generations(self) -> list[int]:
         """Return the generations that a hub must store before it deletes the deltas that were folded so far."""
         return [number for number in (self.released, *self.pending_folds, *reversed(self.branch_tips)) if number]

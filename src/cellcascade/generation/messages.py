@@ -108,6 +108,8 @@ class HubPoll(msgspec.Struct, frozen=True, array_like=True):
     """That manifest, after a status with `needs_manifest`."""
     needs_placement: bool = False
     """Asks the machine to renew `HubStatus.placement_age_s`."""
+    defers_large_release: bool = False
+    """Whether the tower reads `HubStatus.is_release_deferred`."""
 
 
 class HubStatus(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
@@ -134,6 +136,8 @@ class HubStatus(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     needs_manifest: bool = False
     placement_age_s: float = 0.0
     """With `needs_placement`: this long ago, the core's settings listed no move that the tower lacks."""
+    is_release_deferred: bool = False
+    """Whether `release` is omitted for its size. The tower then ignores this status, and calls FETCH_RELEASE."""
 
 
 class MachinePoll(msgspec.Struct, frozen=True):
@@ -191,6 +195,8 @@ WATCH_CORE = Method("core.watch.v1", int, int, (Role.HUB,))
 POLL_HUB = Method("hub.poll.v2", HubPoll, HubStatus, (Role.TOWER,))
 WATCH_HUB = dataclasses.replace(POLL_HUB, priority=Priority.LONG_POLL)
 """POLL_HUB with a `hold_ms`."""
+FETCH_RELEASE = dataclasses.replace(POLL_HUB, priority=Priority.SYNC)
+"""POLL_HUB for a release that lists thousands of towers, which would use up a tower's share for control calls."""
 RECORD_ACTIVATION = Method("activation.record.v1", Activation, list[str], (Role.TOWER,))
 """Returns the IDs of the machines that have stored the activation durably."""
 FORWARD_ACTIVATIONS = Method("activation.forward.v1", list[tuple[str, Activation]], bool, (Role.HUB,))

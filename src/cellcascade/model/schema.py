@@ -182,6 +182,13 @@ class Schema(msgspec.Struct, frozen=True, dict=True):
         """Return the values of `rows` by input name."""
         return {item.name: item.unpack_values(rows[:, self.column_slices[item.name]]) for item in self.inputs}
 
+    def can_score_rows(self, source: "Schema") -> bool:
+        """Return whether the rows and the labels of `source` mean the same in this schema."""
+        classes = {output.name: output.class_names for output in source.outputs}
+        return self.inputs == source.inputs and all(
+            classes.get(output.name, output.class_names) == output.class_names for output in self.outputs
+        )
+
     def get_output(self, name: str) -> OutputSpec:
         return next(output for output in self.outputs if output.name == name)
 

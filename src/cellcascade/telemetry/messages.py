@@ -56,6 +56,16 @@ Name = Annotated[str, msgspec.Meta(max_length=MAX_NAME_LENGTH)]
 Explanation = Annotated[str, msgspec.Meta(max_length=MAX_EXPLANATION_LENGTH)]
 
 
+class ShadowScores(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Compares the tower model of the shadow run `generation` with the served ones, since the tower's start."""
+
+    generation: Unsigned
+    row_counts: dict[DecisionType, Unsigned] = {}
+    changed_counts: dict[DecisionType, Unsigned] = {}
+    """The rows of `row_counts` for which the two models choose different actions."""
+    comparisons: Annotated[Comparisons, msgspec.Meta(max_length=2 * len(DecisionType))] = ()
+
+
 class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The state of a node. A value that the role does not have is 0. An older receiver ignores appended fields."""
 
@@ -115,6 +125,7 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The final decisions since the boot, by decision type and action."""
     drifted_inputs: Annotated[tuple[Name, ...], msgspec.Meta(max_length=MAX_DRIFTED_INPUT_COUNT)] = ()
     """The values that the condition `input_drift` describes."""
+    shadow: ShadowScores | None = None
 
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))

@@ -32,6 +32,7 @@ from cellcascade.telemetry.messages import (
     REPORT_HUB,
     REPORT_TOWER,
     NodeReport,
+    ShadowScores,
 )
 from cellcascade.telemetry.metrics import Sample, list_histogram_samples, list_quality_samples
 from cellcascade.telemetry.report_filter import ReportFilter
@@ -56,6 +57,7 @@ class TowerTelemetry:
         self._context = context
         self._transport = transport
         self.get_drifted_inputs: Callable[[], tuple[str, ...]] = tuple
+        self.get_shadow_scores: Callable[[], ShadowScores | None] = lambda: None
         self._get_scores = get_scores
         self._get_comparisons = get_comparisons
         self._account = account or EscalationAccount()
@@ -114,6 +116,7 @@ class TowerTelemetry:
             replayed_baseline=int(self._context.metrics.get("replayed_baseline", 0)),
             is_baseline_loading=bool(self._context.metrics.get("baseline_loading")),
             cost_comparisons=self._get_comparisons(),
+            shadow=self.get_shadow_scores(),
             drifted_inputs=self.get_drifted_inputs(),
             action_counts=read_action_counts(self._context.metrics),
             oldest_retained_base=int(self._context.metrics.get("oldest_retained_base", 0)),

@@ -31,6 +31,7 @@ from cellcascade.tower.api.connection_state import LateFrames, NativeConnectionS
 from cellcascade.tower.api.inference_api import InferenceApi
 from cellcascade.tower.api.service import DecisionService
 from cellcascade.tower.decisions.input_monitor import InputMonitor
+from cellcascade.tower.decisions.shadow import ShadowScorer
 from cellcascade.tower.deltas.sender import DeltaSender
 from cellcascade.tower.deltas.tower_model import TowerModel, create_tower_model
 from cellcascade.tower.deltas.training import TowerTrainer
@@ -97,6 +98,10 @@ class Tower:
         telemetry.on_queries = responder.set_queries
         monitor = InputMonitor(context, link, service.replay.recent_rows, lambda: service.active)
         telemetry.get_drifted_inputs = lambda: monitor.drifted_inputs
+        shadow = ShadowScorer(
+            context, service.replay.recent_rows, lambda: service.active, sync.get_shadow, sync.read_model
+        )
+        trainer.scorer.on_sample, telemetry.get_shadow_scores = shadow.set_outcomes, lambda: shadow.scores
         self._disk_components: list[Component] = [
             sender,
             trainer,
@@ -106,6 +111,7 @@ class Tower:
             sync,
             telemetry,
             monitor,
+            shadow,
             SettingsSync(context, link, Router(), settings),
             CertificateMonitor(context, credentials),
         ]

@@ -17,7 +17,7 @@ from cellcascade.core.release.part_sources import check_part_sources, derive_pro
 from cellcascade.core.release.refusals import record_refusal
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.trusted_rows import read_trusted_rows
-from cellcascade.core.release.waves import check_shadow_schema, plan_rollout
+from cellcascade.core.release.waves import plan_rollout
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
@@ -239,8 +239,14 @@ class Importer:
         check_part_sources(request, replaced)
         rollout = await self._plan_rollout(base.state, request)
         is_shadow = rollout is not None and rollout.is_shadow
-        if is_shadow and base.released:
-            check_shadow_schema(pair.schema, await read_schema(base.released, blobs.read_blob))
+        if (
+            is_shadow
+            and base.released
+            and not pair.schema.can_score_rows(await read_schema(base.released, blobs.read_blob))
+        ):
+            raise InputError(
+                "--shadow needs the inputs and the classes of the released generation; use --canary --hold"
+            )
         if base.released and request.base_schema:
             schema = await read_schema(base.released, blobs.read_blob)
             if compute_schema_hash(schema) != request.base_schema and schema != pair.schema:

@@ -15,6 +15,7 @@ from cellcascade.core.polling import repeat_step
 from cellcascade.core.release import selection
 from cellcascade.core.release.baseline import find_verified_generation
 from cellcascade.core.release.rollback import commit_rollback
+from cellcascade.core.release.shadow import summarize_shadow
 from cellcascade.core.release.trial import (
     STALL_TIMEOUT_SHARE,
     Evidence,
@@ -22,6 +23,7 @@ from cellcascade.core.release.trial import (
     TrialHistory,
     is_unanswered_guest,
 )
+from cellcascade.core.release.waves import list_members
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica, Transition
 from cellcascade.core.store.snapshot import Snapshot
@@ -29,7 +31,7 @@ from cellcascade.errors import InputError
 from cellcascade.generation.history import RolloutProgress, TrialProgress, Verdict, WaveProgress
 from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.generation.operator_messages import UPGRADE_INCOMPLETE
-from cellcascade.generation.rollout import Rollout
+from cellcascade.generation.rollout import Rollout, TowerSet
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.record_file import read_dispensable_record, write_record
 
@@ -68,6 +70,7 @@ class Releaser:
         """In `_TrialClock.observed_s`."""
         self._start_s = asyncio.get_running_loop().time()
         self._clock = _TrialClock(self._start_s)
+        self._shadow_members = TowerSet(), set[str]()
         self._has_seen_hub = False
         self._blind_until_s = -math.inf
         status.is_generation_healthy = lambda number: replica.snapshot.state.get_verdict(number) == "healthy"
@@ -150,10 +153,17 @@ class Releaser:
         return base.replace_state(state)
 
     def add_current_scores(self, state: CoreState) -> CoreState:
-        """Return `state` with the towers' scores in the records of the generations that they serve."""
+        """Return `state` with the towers' scores in the records of the generations that they serve or shadow."""
         for generation in _list_served_generations(state):
             if scores := self._status.sum_tower_scores(generation):
                 state = state.update_record(generation, tower_scores=scores)
+        if rollout := state.release.get_rollout(state.release.get_shadow()):
+            if self._shadow_members[0] != rollout.towers:
+                self._shadow_members = rollout.towers, list_members(rollout.towers, self._context.fleet)
+            known = self._status.get_known_nodes()
+            result = summarize_shadow(rollout, [known[key] for key in self._shadow_members[1] if key in known])
+            if result.types or not ((record := state.get_record(rollout.generation)) and record.shadow):
+                state = state.update_record(rollout.generation, shadow=result)
         return state
 
     def plan_trial(self, lineage: int, has_new_hub_model: bool) -> Transition:

@@ -11,7 +11,6 @@ from cellcascade.core.release.selection import count_canaries, rank_towers
 from cellcascade.errors import InputError
 from cellcascade.generation.operator_messages import PublishRequest
 from cellcascade.generation.rollout import CANARIES, Rollout, TowerSet, Wave, build_tower_set
-from cellcascade.model.schema import Schema
 
 MAX_WAVE_COUNT = 16
 MAX_SHADOW_TOWER_COUNT = 256
@@ -47,16 +46,6 @@ def plan_rollout(state: CoreState, request: PublishRequest, fleet: Fleet, busy_i
         is_held=plan.is_held and not plan.is_shadow,
         is_shadow=plan.is_shadow,
     )
-
-
-def check_shadow_schema(schema: Schema, served: Schema) -> None:
-    """Raise InputError unless the live rows and outcomes, which have the schema `served`, also have `schema`."""
-    served_classes = {output.name: output.class_names for output in served.outputs}
-    has_same_classes = all(
-        served_classes.get(item.name, item.class_names) == item.class_names for item in schema.outputs
-    )
-    if schema.inputs != served.inputs or not has_same_classes:
-        raise InputError("--shadow needs the inputs and the classes of the released generation; use --canary --hold")
 
 
 def add_wave(rollout: Rollout, selector: str, fleet: Fleet) -> Rollout:

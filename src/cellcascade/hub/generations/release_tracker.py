@@ -281,6 +281,7 @@ class ReleaseTracker:
         if self._is_newer(release):
             first = max(1, release.head - self._context.fleet.distribution.retained_patch_count + 1)
             numbers = [*range(first, release.head + 1), *list_release_generations(release)]
+            numbers += filter(None, [release.get_shadow()])
             numbers += list_admissible_bases(release.head, release.jumps)
             await self._store.fetch_manifests(self._transport, source_id, numbers)
             if self._set_release(release, signed):

@@ -9,6 +9,7 @@ from cellcascade.generation.manifest import Release, Signed
 from cellcascade.generation.messages import HubPoll, HubStatus, MachineStatus
 
 PEER_COUNT = 2
+MAX_POLLED_FILTER_BYTES = 1024
 
 
 class HubGenerationState:
@@ -97,10 +98,14 @@ class HubGenerationState:
         (self._guest_ids.add if is_guest else self._guest_ids.discard)(tower_id)
         self._tower_polls[tower_id] = (now, poll)
         is_newer = self.release and (poll.release_sequence is None or self.release.sequence > poll.release_sequence)
+        signed = self.signed_release if is_newer and poll.takes_release else None
+        rollout = self.release.rollout if self.release and signed and poll.defers_large_release else None
+        is_deferred = rollout is not None and len(rollout.towers.bits) > MAX_POLLED_FILTER_BYTES
         return HubStatus(
-            release=self.signed_release if is_newer and poll.takes_release else None,
+            release=None if is_deferred else signed,
+            is_release_deferred=is_deferred,
             core_contact_age_s=now - self.core_contact_time,
-            available=tuple(sorted(self.available.union(*(peer.available for peer in self.peers.values())))),
+            available=self._list_available_generations(),
             ready=self._list_ready_generations(),
             has_live_peer=bool(self.peers),
             urgent_generation=self._get_urgent_generation(tower_id, poll),
@@ -171,6 +176,14 @@ class HubGenerationState:
     def _count_towers(self, are_guests: bool) -> Counter[int]:
         polls = (poll for key, (_, poll) in self._tower_polls.items() if (key in self._guest_ids) == are_guests)
         return Counter(number for poll in polls for number in poll.generations)
+
+    def _list_available_generations(self) -> tuple[int, ...]:
+        """No worker loads the generation of a shadow run, so it is only stored."""
+        numbers = self.available.union(*(peer.available for peer in self.peers.values()))
+        shadow = self.release.get_shadow() if self.release else None
+        if shadow and (shadow in self.stored or any(shadow in peer.stored for peer in self.peers.values())):
+            numbers.add(shadow)
+        return tuple(sorted(numbers))
 
     def _list_ready_generations(self) -> tuple[int, ...]:
         """A generation is ready once each live machine that is not lagging serves it. A rollback needs only two."""

@@ -24,7 +24,7 @@ class RecentRows:
     def __init__(self) -> None:
         self._batches: deque[tuple[bytes, bytes, bytes]] = deque()
         self._row_count = 0
-        self._last_read_batch: object = None
+        self._last_read_batches: dict[str, object] = {}
 
     def add_batch(self, decision_types: bytes, features: bytes, low_confidence_flags: bytes) -> None:
         self._batches.append((decision_types, features, low_confidence_flags))
@@ -36,10 +36,11 @@ class RecentRows:
         """Return a copy of the rows, by decision type."""
         return _group_features(self._batches)
 
-    def read_new_features(self) -> dict[int, Floats]:
-        """Like `list_features`, for the rows that the previous call did not return."""
-        batches = list(itertools.takewhile(lambda batch: batch is not self._last_read_batch, reversed(self._batches)))
-        self._last_read_batch = batches[0] if batches else self._last_read_batch
+    def read_new_features(self, reader: str = "") -> dict[int, Floats]:
+        """Like `list_features`, for the rows that the previous call by `reader` did not return."""
+        last_read = self._last_read_batches.get(reader)
+        batches = list(itertools.takewhile(lambda batch: batch is not last_read, reversed(self._batches)))
+        self._last_read_batches[reader] = batches[0] if batches else last_read
         return _group_features(batches[::-1])
 
     def take_rows(self) -> list[AnsweredRow]:

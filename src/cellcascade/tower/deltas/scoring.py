@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -35,6 +35,7 @@ class OutcomeScorer:
         self.scores: Scores = ()
         self.comparisons: Comparisons | None = None
         """Of the served generation with its baseline. None if the tower cannot run the baseline on its rows."""
+        self.on_sample: Callable[[LabelledRows], None] = lambda rows: None
         self._context = context
         self._model: TowerModel | None = None
         self._baseline: BackgroundObject[ServedModel] | None = None
@@ -68,6 +69,7 @@ class OutcomeScorer:
         if self._model is None or self._reservoir is None:
             return
         model, baseline, rows, self._reservoir = self._model, self._baseline, self._reservoir.get_rows(), None
+        self.on_sample(rows)
         scores, comparisons = await run_long_job(_CPU_SHARE, _score_rows, model.background_copy, baseline, rows)
         if model is self._model:
             self.scores = merge_scores([self.scores, scores])
@@ -78,15 +80,15 @@ class OutcomeScorer:
 def _score_rows(
     model: BackgroundObject[ServedModel], baseline: BackgroundObject[ServedModel] | None, rows: LabelledRows
 ) -> Generator[None, None, tuple[Scores, Comparisons]]:
-    probabilities, actions = yield from _choose_actions(model.value, rows)
+    probabilities, actions = yield from choose_actions(model.value, rows)
     scores = score_answers(rows, compute_losses(probabilities, rows, model.value.gates), actions)
     if baseline is None or not (mask := np.isin(rows.decision_types, list(baseline.value.class_counts))).any():
         return scores, ()
-    _, reference = yield from _choose_actions(baseline.value, rows := select_rows(rows, mask))
+    _, reference = yield from choose_actions(baseline.value, rows := select_rows(rows, mask))
     return scores, compare_costs(rows, actions.select_rows(mask), reference)
 
 
-def _choose_actions(model: ServedModel, rows: LabelledRows) -> Generator[None, None, tuple[Floats, Actions]]:
+def choose_actions(model: ServedModel, rows: LabelledRows) -> Generator[None, None, tuple[Floats, Actions]]:
     features = np.ascontiguousarray(rows.features[:, : model.feature_count])
     probabilities, _, _ = yield from evaluate_rows(model, rows.decision_types, features)
     indices = model.gate.choose_actions(probabilities, rows.decision_types)

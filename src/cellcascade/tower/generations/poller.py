@@ -5,10 +5,12 @@ import contextlib
 import itertools
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.manifest import Release, Signed
 from cellcascade.generation.manifest_store import ManifestStore
-from cellcascade.generation.messages import POLL_HUB, WATCH_HUB, HubStatus
+from cellcascade.generation.messages import FETCH_RELEASE, POLL_HUB, WATCH_HUB, HubStatus
 from cellcascade.generation.signing import verify_record
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.link.identity.keyring import Keyring
@@ -20,6 +22,7 @@ from cellcascade.tower.generations.recorder import ActivationRecorder
 from cellcascade.tower.generations.state import Phase, TowerGenerationState
 
 MAX_HOLD_S = 1.0
+FETCH_TIMEOUT_S = 5.0
 IDLE_POLL_FACTOR = 3
 """An idle standby is polled this many times less often than the parent."""
 
@@ -149,6 +152,9 @@ class HubPoller:
         timeout_s = hold_s + context.fleet.distribution.poll_timeout_s
         try:
             status = await self._transport.call_method(machine_id, WATCH_HUB if hold_s else POLL_HUB, poll, timeout_s)
+            if status.is_release_deferred:
+                poll = replace(poll, hold_ms=0, defers_large_release=False)
+                status = await self._transport.call_method(machine_id, FETCH_RELEASE, poll, FETCH_TIMEOUT_S)
             (self._asking_ids.add if status.needs_manifest else self._asking_ids.discard)(machine_id)
             if hub is self._hubs.get_parent():
                 context.offered_settings_version = status.settings_version
@@ -202,6 +208,7 @@ class HubPoller:
         newest_held = max(self._store.manifests, default=release.released)
         first = max(newest_held, release.released - self._context.fleet.distribution.retained_patch_count) + 1
         numbers = [*range(first, release.released), *list_release_generations(release)]
+        numbers += filter(None, [release.get_tower_shadow(self._context.node_id)])
         await self._store.fetch_manifests(self._transport, machine_id, numbers)
         if (target := release.get_target(self._context.node_id)) not in self._store.manifests:
             raise RetryLaterError(f"{machine_id} did not return the manifest of generation {target}")

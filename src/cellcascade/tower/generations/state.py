@@ -49,6 +49,8 @@ class TowerGenerationState:
         """Whether the disk has refused the last download of a target, and an eviction cannot help."""
         self._has_evicted = False
         """Whether a full disk has caused an eviction since the last activation."""
+        self._shadow = 0
+        """The tower's shadow run. Its model stays during the next import's `hubs` stage, which may be its promotion."""
         self._available: tuple[int, ...] = ()
         self._ready: tuple[int, ...] = ()
 
@@ -77,6 +79,7 @@ class TowerGenerationState:
             newest_checksum=zlib.crc32(newest.body) if newest else 0,
             newest_manifest=newest if sends_manifest else None,
             needs_placement=self._bound_search is not None and self._bound_search.confirmed_target is None,
+            defers_large_release=True,
         )
 
     def _get_released(self) -> int:
@@ -84,6 +87,10 @@ class TowerGenerationState:
 
     def get_active(self) -> int:
         return self._activations[-1] if self._activations else 0
+
+    def get_downloaded_shadow(self) -> int:
+        is_running = self.release and self.release.get_shadow() == self._shadow
+        return self._shadow if is_running and self._shadow in self._downloaded else 0
 
     def get_previous(self) -> int:
         """Return the generation whose model a full tower keeps in memory. After a restart, it is inferred."""
@@ -109,6 +116,7 @@ class TowerGenerationState:
         """Adopt `release` if it is the newest. The chain must hold the manifest of this tower's target."""
         if self.release is None or release.sequence > self.release.sequence:
             self.release = release
+            self._shadow = release.get_tower_shadow(self._tower_id) or (self._shadow if release.staged else 0)
             target = release.get_target(self._tower_id)
             oldest = min(target, self._chain.find_newest_rollback())
             targets = sorted(
@@ -267,7 +275,7 @@ class TowerGenerationState:
         if self._attempts and self._attempts[-1] in targets:
             candidates.insert(0, self._attempts[-1])
         if self.release and not any(map(self.is_target, self._targets)):
-            candidates += [self.release.canary, self.release.rollback_target]
+            candidates += [self.release.canary, self.release.rollback_target, self._shadow]
         candidates.append(self.find_interim_generation())
         missing = (self._chain.manifests.keys() & self._available) - self._downloaded
         return next((number for number in candidates if number in missing), None)
@@ -288,7 +296,8 @@ class TowerGenerationState:
         retained.add(self._find_fallback() or 0)
         self._has_evicted |= is_disk_full
         if not is_disk_full:
-            retained.update([current, self.get_previous()], candidates, pending, list_release_generations(self.release))
+            retained.update([current, self.get_previous(), self._shadow], candidates, pending)
+            retained.update(list_release_generations(self.release))
         self._downloaded &= retained
         self._held &= retained
         return retained

@@ -124,8 +124,19 @@ class TowerGenerationSync:
         baseline, predecessor = map(self._store.manifests.get, (number or 0, previous))
         if baseline is None or (predecessor and predecessor.content_hash == baseline.content_hash):
             return None
-        spec_ref = baseline.tower.spec
-        return baseline, self._recent_models.get(spec_ref) or await run_job(copy_model, self._blobs, spec_ref)
+        return baseline, await self.read_model(baseline)
+
+    def get_shadow(self) -> Manifest | None:
+        return self._store.manifests.get(self._state.get_downloaded_shadow())
+
+    async def read_model(self, manifest: Manifest) -> Model:
+        try:
+            spec_ref = manifest.tower.spec
+            return self._recent_models.get(spec_ref) or await run_job(copy_model, self._blobs, spec_ref)
+        except MissingBlobError:
+            if manifest is self.get_shadow():
+                self._state.handle_model_loss(manifest.number)
+            raise
 
     async def _read_stored_activations(self) -> None:
         self._watermark_number = self._watermark_number or await self._read_activation(self._context.watermark)

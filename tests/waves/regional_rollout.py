@@ -2,14 +2,16 @@
 
 import contextlib
 import dataclasses
+import tempfile
 import threading
 from collections import defaultdict
+from pathlib import Path
 
 import numpy as np
 
 from cellcascade.client import NotReadyError
 from cellcascade.model.format.files import write_model_pair
-from cellcascade.model.spec import DecisionType, FileFormat, Head, LabelledRows
+from cellcascade.model.spec import DecisionType, Head, LabelledRows
 from cellcascade.model.training.pair import train_model_pair
 from tests.admin.running_fleet import RunningFleet
 from tests.local_fleet import LocalFleet
@@ -65,7 +67,7 @@ class RegionalFleet(RunningFleet):
         self.callback(stop_requested.set)
 
     def publish_pair(self, pair, *options):
-        tower_path, hub_path = write_model_pair(pair, self.directory / "models", FileFormat.SAFETENSORS)
+        tower_path, hub_path = write_model_pair(pair, Path(tempfile.mkdtemp(dir=self.directory)), "safetensors")
         return self.run_command("publish", "--tower", tower_path, "--hub", hub_path, *options)["generation"]
 
     def wait_for_core(self, read_value):

@@ -17,7 +17,7 @@ from cellcascade.core.release.part_sources import check_part_sources, derive_pro
 from cellcascade.core.release.refusals import record_refusal
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.trusted_rows import read_trusted_rows
-from cellcascade.core.release.waves import plan_rollout
+from cellcascade.core.release.waves import resume_rollout, start_rollout
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import ConflictError, Replica, Successor, Transition
@@ -229,10 +229,15 @@ class Importer:
             raise InputError(f"the pair cannot be validated: {error}") from error
 
     async def _plan_rollout(self, state: CoreState, request: PublishRequest) -> Rollout | None:
-        if request.plan:
-            self._releaser.check_rollouts_supported(state)
-        busy_ids = self._releaser.list_busy_towers() if request.plan else ()
-        return await asyncio.to_thread(plan_rollout, state, request, self._context.fleet, busy_ids)
+        if request.promoted_shadow and request.promoted_shadow != state.release.get_shadow():
+            raise InputError(f"a later command has ended the shadow run of generation {request.promoted_shadow}")
+        if request.plan is None:
+            return resume_rollout(state) if request.request_id.startswith(RESUMED_REQUEST_PREFIX) else None
+        if request.skip_canary or not state.release.released:
+            raise InputError("--canary, --hold and --shadow need a released generation, and exclude --skip-canary")
+        self._releaser.check_rollouts_supported(state)
+        inputs = request.plan, state.next_generation, self._context.fleet, self._releaser.list_busy_towers()
+        return await asyncio.to_thread(start_rollout, *inputs)
 
     async def _commit_pair(self, base: Snapshot, pair: ModelPair, request: PublishRequest, operator_id: str) -> None:
         blobs, replaced = self._replica.blobs, find_replaced_manifest(base)

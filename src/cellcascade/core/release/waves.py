@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.config.labels import select_towers
-from cellcascade.core.policy.state import RESUMED_REQUEST_PREFIX, CoreState
+from cellcascade.core.policy.state import CoreState
 from cellcascade.core.release.selection import count_canaries, rank_towers
 from cellcascade.errors import InputError
-from cellcascade.generation.operator_messages import PublishRequest
+from cellcascade.generation.operator_messages import RolloutPlan
 from cellcascade.generation.rollout import CANARIES, Rollout, TowerSet, Wave, build_tower_set
 
 MAX_WAVE_COUNT = 16
@@ -17,18 +17,16 @@ MAX_SHADOW_TOWER_COUNT = 256
 """More towers would not narrow the result's interval enough to pay for their downloads and reports."""
 
 
-def plan_rollout(state: CoreState, request: PublishRequest, fleet: Fleet, busy_ids: Collection[str]) -> Rollout | None:
-    """Return the rollout of the import `request` if it is the next generation of `state`, or raise InputError."""
-    number = state.next_generation
-    if request.request_id.startswith(RESUMED_REQUEST_PREFIX):
-        rollout = state.release.get_rollout(state.interrupted_import)
-        return replace(rollout, generation=number, has_passed=False) if rollout and not rollout.is_complete else None
-    if request.promoted_shadow and request.promoted_shadow != state.release.get_shadow():
-        raise InputError(f"a later command has ended the shadow run of generation {request.promoted_shadow}")
-    if not (plan := request.plan):
+def resume_rollout(state: CoreState) -> Rollout | None:
+    """Return the rollout with which the next generation repeats the interrupted import. Its waves restart together."""
+    rollout = state.release.get_rollout(state.interrupted_import)
+    if rollout is None or rollout.is_complete:
         return None
-    if request.skip_canary or not state.release.released:
-        raise InputError("--canary, --hold and --shadow need a released generation, and exclude --skip-canary")
+    return replace(rollout, generation=state.next_generation, has_passed=False)
+
+
+def start_rollout(plan: RolloutPlan, number: int, fleet: Fleet, busy_ids: Collection[str]) -> Rollout:
+    """Return the rollout of the import `number`, or raise InputError. A sample of towers prefers `busy_ids`."""
     ranked_ids = [tower_id for _, tower_id in rank_towers(fleet, number)]
     ranked_ids.sort(key=lambda tower_id: tower_id not in busy_ids)
     if plan.selector == CANARIES:

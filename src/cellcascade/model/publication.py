@@ -215,6 +215,7 @@ def _combine_gates(tower: LoadedModel, hub: LoadedModel, decision_type: Decision
         gate,
         hub_temperature=hub_gate.hub_temperature,
         row_encoding=None,
+        coarse_encoding=None,
         hub_weight=1.0,
         hub_class_weights=hub_gate.hub_class_weights,
         has_provisional_weights=gate.has_provisional_weights or hub_gate.has_provisional_weights,

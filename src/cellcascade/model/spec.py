@@ -80,6 +80,10 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     def size_bytes(self) -> int:
         return sum(blob.size_bytes for blob in self.list_blobs())
 
+    def list_class_counts(self, decision_types: NDArray[np.uint8]) -> NDArray[np.intp]:
+        counts = {int(head.decision_type): head.class_count for head in self.heads}
+        return np.array([counts[item] for item in decision_types.tolist()], np.intp)
+
     def list_onnx_trainable_names(self) -> list[str]:
         """Return the tensors that learn once the model is an ONNX graph. An MLP's lookup tables do not."""
         names = [tensor.name for tensor in self.tensors if tensor.trainable]
@@ -110,6 +114,17 @@ class RowEncoding(msgspec.Struct, frozen=True, array_like=True):
 
     bit_count: Annotated[int, msgspec.Meta(ge=2, le=16)]
     grids: bytes
+
+
+class CoarseEncoding(msgspec.Struct, frozen=True, array_like=True):
+    """Levels with fewer bits than the RowEncoding, for rows that would otherwise fall back. All gates have the same."""
+
+    priorities: bytes
+    """For each column, the logarithm of its effect on the hub's answers. A level gives more bits to a higher one."""
+    thresholds: Annotated[tuple[Annotated[int, msgspec.Meta(ge=-255, le=255)], ...], msgspec.Meta(max_length=7)]
+    """For each level, the priority at which a column would get no bit."""
+    changed_action_shares: tuple[float, ...]
+    """For each level, as measured at calibration."""
 
 
 class Gate(msgspec.Struct, frozen=True, array_like=True):

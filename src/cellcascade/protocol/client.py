@@ -86,6 +86,14 @@ class DecisionFlag(IntFlag):
     """The overloaded tower shed the row, and the generation's fallback model computed the answer."""
 
 
+COARSE_LEVEL_SHIFT = 3
+
+
+def get_coarse_level(flags: int) -> int:
+    """Return the level of the row encoding behind REDUCED_PRECISION, which is 0 for a compact row."""
+    return flags >> COARSE_LEVEL_SHIFT & 7
+
+
 class ErrorCode(IntEnum):
     NONE = 0
     NOT_READY = 1

@@ -3,6 +3,7 @@
 import numpy as np
 
 from cellcascade.hub.escalation.requests import Computation, QueuedRequest
+from cellcascade.model.format.answer_encoding import SHORT_ANSWER_BYTES, encode_short_answers
 from cellcascade.model.spec import Floats
 
 
@@ -20,7 +21,7 @@ class ModelCall:
                 if computation.counter == counter and (has_backups or not computation.is_backup):
                     computations[computation], computation.body = computation.body, b""
         self._computations = sorted(computations, key=computations.__getitem__)  # Exact bodies sort first.
-        bodies = list(map(computations.__getitem__, self._computations))
+        self._bodies = bodies = list(map(computations.__getitem__, self._computations))
         self._row_counts, decision_types, features = model.row_codec.decode_bodies(bodies)
         if decision_types.tobytes().translate(None, bytes(model.class_counts)):
             is_known = np.isin(decision_types, list(model.class_counts))
@@ -40,3 +41,14 @@ class ModelCall:
         data, row_bytes, start = probabilities.tobytes(), 4 * probabilities.shape[1], 0
         for computation, row_count in zip(self._computations, self._row_counts, strict=True):
             computation.answer = data[start : (start := start + row_count * row_bytes)]
+        codec = self.model.row_codec
+        if codec.levels[-1].has_short_answers(probabilities.shape[1]) and codec.get_body_codec(self._bodies[-1]):
+            self._shorten_answers(encode_short_answers(probabilities))
+
+    def _shorten_answers(self, data: bytes) -> None:
+        """Replace the answer to each coarse body with its part of `data`, which covers all rows."""
+        start = 0
+        for computation, row_count, body in zip(self._computations, self._row_counts, self._bodies, strict=True):
+            answer = data[start : (start := start + row_count * SHORT_ANSWER_BYTES)]
+            if (codec := self.model.row_codec.get_body_codec(body)) and codec.level:
+                computation.answer = answer

@@ -2,9 +2,10 @@
 
     exact body:    0 u8         | rows of (decision_type u8, features f32[])
     compact body:  row_count u8 | rows of (decision_type u8, signed codes, packed) | escaped values f32[]
+    coarse body:   255 u8 | level u8 | a compact body on the grids of that level
 
 A value outside its column's grid has the lowest code, and follows as float32. Floats are little-endian, and codes
-start with their highest bit.
+start with their highest bit. A coarse body is shorter than 255 compact rows, so release 0.4 finds no row in it.
 """
 
 from collections.abc import Iterable, Sequence
@@ -15,10 +16,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
+from cellcascade.model.format.answer_encoding import (
+    SHORT_ANSWER_BYTES,
+    SHORT_ANSWER_CLASS_COUNT,
+    decode_short_answers,
+    encode_short_answers,
+)
 from cellcascade.model.spec import Floats, Gate, RowEncoding
 
 MAX_BODY_ROWS = 255
-BODY_HEADER_BYTES = 1
+PRIORITY_PER_BIT, EXACT_PRIORITY = 8, 255
+"""The unit of `CoarseEncoding.priorities`, and the priority of a column that keeps its grid at every level."""
 
 _GRID_DTYPE = np.dtype([("exponent", "i1"), ("center", "<i2")])
 """Code k stands for (center + k) * 2 ** (exponent / _EXPONENTS_PER_OCTAVE)."""
@@ -28,23 +36,38 @@ _RANGE_QUANTILES = (0.001, 0.999)
 _DISTANCE_QUANTILE, _USUAL_DISTANCE_RATIO = 0.6, 12
 """A usual value is within that multiple of that quantile of the distances from the median: 10 standard deviations."""
 _MIN_RANGE_REDUCTION = 4
-_EXACT_HEADER = b"\0"
-_is_compact_body = b"\1".__le__
+_EXACT_HEADER, _COARSE_MARKER = b"\0", b"\xff"
 
 
 class RowCodec:
-    """The codec of one generation."""
+    """The codec of one generation at one `level`: 0 for exact and compact rows, and from 1 on for coarse rows."""
 
-    def __init__(self, gates: Sequence[Gate], feature_count: int) -> None:
+    def __init__(self, gates: Sequence[Gate], feature_count: int, level: int = 0) -> None:
         encodings = {gate.decision_type: gate.row_encoding for gate in gates if gate.row_encoding}
         self.has_compact_encoding = bool(encodings)
         self.bit_count = max((encoding.bit_count for encoding in encodings.values()), default=8)
+        coarse = {gate.coarse_encoding if gate.row_encoding else None for gate in gates}
+        coarse_encoding = coarse.pop() if len(coarse) == 1 else None
+        bit_counts = np.full(feature_count, self.bit_count, np.int32)
+        if coarse_encoding and level:
+            if len(coarse_encoding.priorities) != feature_count:
+                raise InputError(f"the coarse row encoding does not have {feature_count} columns")
+            priorities = np.frombuffer(coarse_encoding.priorities, np.uint8)
+            bit_counts = compute_bit_counts(priorities, coarse_encoding.thresholds[level - 1], self.bit_count)
+        self.level = level
         self.exact_row_bytes = 1 + 4 * feature_count
-        self.compact_row_bytes = 1 + -(-self.bit_count * feature_count // 8)
+        self.compact_row_bytes = 1 + -(-int(bit_counts.sum()) // 8)
         """Each escaped value adds 4 bytes."""
+        self._prefix = _COARSE_MARKER + bytes([level]) if level else b""
+        self.header_bytes = len(self._prefix) + 1
+        self.max_coarse_body_bytes = MAX_BODY_ROWS * (1 + self.bit_count * feature_count // 8)
         self._feature_count = feature_count
-        self._escape_code = -(1 << self.bit_count - 1)
-        self._code_limit = np.array(-self._escape_code, np.float32)
+        self._is_byte_aligned = self.bit_count == 8 and not level
+        self._bit_counts, self._bit_offsets = bit_counts, (bit_counts.cumsum() - bit_counts).astype(np.int32)
+        self._bit_indices = np.flatnonzero(np.arange(16, 0, -1) <= bit_counts[:, np.newaxis])
+        """The bits that travel, of a row of 16-bit codes."""
+        self._escape_codes = (-(1 << bit_counts - 1)).astype(np.int8 if self._is_byte_aligned else np.int16)
+        self._code_limits = -self._escape_codes.astype(np.float32)
         self._steps = np.full((max(encodings, default=0) + 2, feature_count), np.nan, np.float32)
         """Indexed by decision type. NaN escapes every value; the last row is for all higher types."""
         self._centers = np.zeros_like(self._steps)
@@ -54,6 +77,31 @@ class RowCodec:
             grids = np.frombuffer(encoding.grids, _GRID_DTYPE)
             self._steps[decision_type] = _compute_steps(grids["exponent"])
             self._centers[decision_type] = grids["center"]
+        step_ratios = (((1 << self.bit_count) - 1) / ((1 << bit_counts) - 1)).astype(np.float32)
+        self._steps *= step_ratios
+        self._centers /= step_ratios
+        level_count = len(coarse_encoding.thresholds) if coarse_encoding and not level else 0
+        self.levels = [self, *(RowCodec(gates, feature_count, index + 1) for index in range(level_count))]
+        """At level 0, the codecs of all levels."""
+
+    def get_answer_bytes(self, class_count: int) -> int:
+        return SHORT_ANSWER_BYTES if self.has_short_answers(class_count) else 4 * class_count
+
+    def has_short_answers(self, class_count: int) -> bool:
+        return self.level > 0 and class_count > SHORT_ANSWER_CLASS_COUNT
+
+    def round_answers(self, probabilities: Floats, class_counts: NDArray[np.intp]) -> Floats:
+        """Return what a tower decodes from the hub's `probabilities`. `class_counts` has that of each row."""
+        if not self.has_short_answers(column_count := probabilities.shape[1]):
+            return probabilities
+        return decode_short_answers(encode_short_answers(probabilities), class_counts, column_count)
+
+    def get_body_codec(self, body: bytes) -> "RowCodec | None":
+        """Return the codec of the level of `body`, or None for an exact body."""
+        if body < b"\1":
+            return None
+        is_coarse = body > _COARSE_MARKER and 0 < body[1] < len(self.levels) and len(body) <= self.max_coarse_body_bytes
+        return self.levels[body[1]] if is_coarse else self
 
     def encode_exact_rows(self, decision_types: Iterable[int], features: Iterable[bytes] | Floats) -> list[bytes]:
         return [b"%c%b" % row for row in zip(decision_types, features, strict=True)]
@@ -61,11 +109,11 @@ class RowCodec:
     def encode_compact_rows(self, decision_types: NDArray[np.uint8], features: Floats) -> list[bytes]:
         """The length of each result is what the row adds to a body."""
         codes = self._compute_codes(decision_types, features)
-        is_on_grid = np.abs(codes) < self._code_limit
+        is_on_grid = np.abs(codes) < self._code_limits
         if b"\0" not in is_on_grid.tobytes():
             return _split_table(decision_types, self._pack_codes(codes))
         indices = (~is_on_grid).ravel().nonzero()[0]
-        codes.put(indices, self._escape_code)
+        codes = np.where(is_on_grid, codes, self._escape_codes)
         rows, values = _split_table(decision_types, self._pack_codes(codes)), features.take(indices)
         for index, value in zip(indices.tolist(), values.view("V4").tolist(), strict=True):
             rows[index // self._feature_count] += value
@@ -75,8 +123,8 @@ class RowCodec:
         """Return the body for at most MAX_BODY_ROWS encoded `rows`, which are all compact or all exact."""
         if not is_compact:
             return _EXACT_HEADER + b"".join(rows)
-        size = self.compact_row_bytes
-        return b"".join([bytes((len(rows),)), *[row[:size] for row in rows], *[row[size:] for row in rows]])
+        size, header = self.compact_row_bytes, b"%b%c" % (self._prefix, len(rows))
+        return b"".join([header, *[row[:size] for row in rows], *[row[size:] for row in rows]])
 
     def decode_bodies(self, bodies: Sequence[bytes]) -> tuple[list[int], NDArray[np.uint8], Floats]:
         """Return the row count of each body, and the decision types and features of all rows, in order.
@@ -85,8 +133,8 @@ class RowCodec:
         Each run of bodies with one encoding takes several NumPy calls.
         """
         runs = [
-            (self._decode_compact_bodies if is_compact else self._decode_exact_bodies)(list(run))
-            for is_compact, run in groupby(bodies, _is_compact_body)
+            (codec._decode_compact_bodies if codec else self._decode_exact_bodies)(list(run))
+            for codec, run in groupby(bodies, self.get_body_codec)
         ] or [self._decode_exact_bodies([])]
         if len(runs) == 1:
             return runs[0]
@@ -96,13 +144,15 @@ class RowCodec:
     def round_features(self, decision_types: NDArray[np.uint8], features: Floats) -> Floats:
         """Return what a hub decodes from the compact rows of `features`, bit for bit."""
         codes = self._compute_codes(decision_types, features)
-        return np.where(np.abs(codes) < self._code_limit, self._compute_values(decision_types, codes), features)
+        return np.where(np.abs(codes) < self._code_limits, self._compute_values(decision_types, codes), features)
 
     def _compute_codes(self, decision_types: NDArray[np.uint8], features: Floats) -> Floats:
         codes: Floats = self._steps.take(decision_types, 0, mode="clip")
-        np.rint(np.divide(features, codes, codes), codes)
-        codes -= self._centers.take(decision_types, 0, mode="clip")
-        return codes
+        np.divide(features, codes, codes)
+        centers = self._centers.take(decision_types, 0, mode="clip")
+        if self.level:  # The center of a coarse grid is not a whole number of steps.
+            return np.rint(np.subtract(codes, centers, codes), codes)
+        return np.subtract(np.rint(codes, codes), centers, codes)
 
     def _compute_values(self, decision_types: NDArray[np.uint8], codes: NDArray[Any]) -> Floats:
         values: Floats = self._centers.take(decision_types, 0, mode="clip")
@@ -112,15 +162,15 @@ class RowCodec:
 
     def _decode_exact_bodies(self, bodies: Sequence[bytes]) -> tuple[list[int], NDArray[np.uint8], Floats]:
         size = self.exact_row_bytes
-        row_counts = [len(body) // size if len(body) % size == BODY_HEADER_BYTES else 0 for body in bodies]
+        row_counts = [len(body) // size if len(body) % size == 1 else 0 for body in bodies]
         table = np.frombuffer(b"".join([body[1:] for body in compress(bodies, row_counts)]), np.uint8).reshape(-1, size)
         return row_counts, table[:, 0], table[:, 1:].copy().view(np.float32)
 
     def _decode_compact_bodies(self, bodies: Sequence[bytes]) -> tuple[list[int], NDArray[np.uint8], Floats]:
         size = self.compact_row_bytes
         row_counts, tables, tails = [], [], []
-        for body in bodies:
-            stop = BODY_HEADER_BYTES + body[0] * size
+        for body in [body[len(self._prefix) :] or _EXACT_HEADER for body in bodies] if self.level else bodies:
+            stop = 1 + body[0] * size
             if len(body) < stop or (len(body) - stop) % 4:
                 body = _EXACT_HEADER
             row_counts.append(body[0])
@@ -129,7 +179,7 @@ class RowCodec:
         table = np.frombuffer(b"".join(tables), np.uint8).reshape(-1, size)
         codes = self._unpack_codes(table[:, 1:])
         features = self._compute_values(table[:, 0], codes)
-        indices = (codes == self._escape_code).ravel().nonzero()[0]
+        indices = (codes == self._escape_codes).ravel().nonzero()[0]
         if len(indices):
             body_indices = np.arange(len(bodies)).repeat(row_counts).take(indices // self._feature_count)
             tail_sizes = (4 * np.bincount(body_indices, minlength=len(bodies))).tolist()
@@ -140,21 +190,27 @@ class RowCodec:
         return row_counts, table[:, 0], features
 
     def _pack_codes(self, codes: Floats) -> NDArray[np.uint8]:
-        if self.bit_count == 8:
+        if self._is_byte_aligned:
             return codes.astype(np.int8).view(np.uint8)
-        bits = np.unpackbits(codes.astype(">i2").view(np.uint8)).reshape(-1, 16)[:, -self.bit_count :]
-        return np.packbits(bits.reshape(len(codes), self._feature_count * self.bit_count), axis=1)
+        bits = np.unpackbits(codes.astype(">i2", order="C").view(np.uint8), axis=1)
+        return np.packbits(bits.take(self._bit_indices, axis=1), axis=1)
 
     def _unpack_codes(self, packed: NDArray[np.uint8]) -> NDArray[Any]:
-        if self.bit_count == 8:
+        if self._is_byte_aligned:
             return packed.view(np.int8)
         # Each code lies within the 32-bit word that starts at its first byte.
         padded = np.zeros((len(packed) + 1, packed.shape[1] + 3), np.uint8)
         padded[:-1, :-3] = packed
         words: NDArray[np.int32] = np.ndarray(packed.shape, ">i4", padded, strides=(padded.shape[1], 1))
-        bit_offsets = np.arange(self._feature_count, dtype=np.int32) * self.bit_count
-        codes: NDArray[np.int32] = words.take(bit_offsets >> 3, axis=1) << (bit_offsets & 7) >> (32 - self.bit_count)
+        offsets = self._bit_offsets
+        codes: NDArray[np.int32] = words.take(offsets >> 3, axis=1) << (offsets & 7) >> (32 - self._bit_counts)
         return codes.astype(np.int16)
+
+
+def compute_bit_counts(priorities: NDArray[np.uint8], threshold: int, max_bit_count: int) -> NDArray[np.int32]:
+    """Return the bits of each column at a coarse level. With one bit, a value is its grid's center or is escaped."""
+    bit_counts = ((priorities.astype(np.int32) - threshold) // PRIORITY_PER_BIT).clip(1, max_bit_count)
+    return np.where(priorities == EXACT_PRIORITY, max_bit_count, bit_counts).astype(np.int32)
 
 
 def fit_row_encoding(features: Floats, bit_count: int) -> RowEncoding:

@@ -7,17 +7,30 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.model.format.row_encoding import RowCodec, fit_row_encoding
+from cellcascade.model.format.row_encoding import (
+    EXACT_PRIORITY,
+    PRIORITY_PER_BIT,
+    RowCodec,
+    compute_bit_counts,
+    fit_row_encoding,
+)
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.runtime import Runtime, compute_all_logits, load_runtime
-from cellcascade.model.spec import Floats, Gate, LabelledRows, ModelPair
+from cellcascade.model.spec import CoarseEncoding, Floats, Gate, LabelledRows, ModelPair
 
 MAX_LOSS_INCREASE = 0.005
 MAX_CHANGED_ACTION_SHARE = 0.02
 LIMITS_TEXT = f"the limits are {MAX_CHANGED_ACTION_SHARE:.0%} and {MAX_LOSS_INCREASE:.1%}"
 
 _BIT_COUNTS = (6, 8, 9, 10, 12, 16)
+_COARSE_BIT_SHARES = (6 / 8, 5 / 8, 4 / 8, 3 / 8, 2 / 8)
+"""The size of each coarse level, as a share of the compact row."""
+_MIN_COARSE_EXCHANGE_BYTES = 64
+"""With a smaller compact row and answer, headers take most of a full link, and coarse levels would gain little."""
+_MAX_FALLBACK_LOSS_SHARE = 0.5
+"""A coarse level may lose this share of what the tower's own answer loses against the hub's."""
+_SENSITIVITY_ROW_COUNT, _SENSITIVITY_BATCH_ROWS = 4096, 256
 _MIN_ROWS = 100
 _MAX_ROWS = 20_000
 _MAX_COMPARED_ROWS = 1000
@@ -51,11 +64,16 @@ class ReferenceAnswers:
         is_finite = np.isfinite(probabilities.sum(axis=1))
         self.rows, self._probabilities = select_rows(rows, is_finite), probabilities[is_finite]
 
-    def compare_logits(self, logits: Floats) -> PrecisionLoss:
-        """Return the mean loss over `self.rows`, given their reduced-precision `logits`. It is NaN without rows."""
+    def compare_logits(self, logits: Floats, codec: RowCodec | None = None) -> PrecisionLoss:
+        """Return the mean loss over `self.rows`, given their reduced-precision `logits`. It is NaN without rows.
+
+        The answers pass through `codec`, if there is one.
+        """
         if not self.rows:
             return PrecisionLoss(np.nan, np.nan)
         reduced, total = self._compute_probabilities(logits, self.rows), np.zeros(2)
+        if codec:
+            reduced = codec.round_answers(reduced, self._pair.hub.spec.list_class_counts(self.rows.decision_types))
         for head in self._pair.hub.spec.heads:
             if (mask := self.rows.decision_types == head.decision_type).any():
                 costs = self._pair.schema.get_output(head.decision_type.label).action_costs or -np.eye(head.class_count)
@@ -63,6 +81,19 @@ class ReferenceAnswers:
                 loss = estimate_precision_loss(self._probabilities[index], reduced[index], np.array(costs))
                 total += mask.mean() * np.array(loss)
         return PrecisionLoss(*total.tolist())
+
+    def measure_sensitivities(self, runtime: Runtime, other_features: Floats) -> NDArray[np.float64]:
+        """Return for each column the mean squared change of the answers if it has the value of `other_features`."""
+        column_count = other_features.shape[1]
+        columns = np.arange(max(_SENSITIVITY_ROW_COUNT, column_count)) % column_count
+        row_indices, changes = np.random.default_rng(0).integers(len(self.rows), size=len(columns)), []
+        for start in range(0, len(columns), _SENSITIVITY_BATCH_ROWS):
+            indices, changed = (values[start : start + _SENSITIVITY_BATCH_ROWS] for values in (row_indices, columns))
+            rows = select_rows(self.rows, indices)
+            rows.features[np.arange(len(rows)), changed] = other_features[indices, changed]
+            probabilities = self._compute_probabilities(runtime.compute_logits(rows.features), rows)
+            changes.append(np.square(probabilities - self._probabilities[indices]).sum(axis=1))
+        return np.bincount(columns, np.nan_to_num(np.concatenate(changes), nan=1.0)) / np.bincount(columns)
 
     def _iterate_served_indices(self, rows: LabelledRows) -> Iterator[NDArray[np.intp]]:
         for gate in self._pair.gates:
@@ -114,7 +145,9 @@ def fit_row_encodings(pair: ModelPair, rows: LabelledRows) -> tuple[Gate, ...]:
     def replace_encodings(bit_count: int | None) -> tuple[Gate, ...]:
         return tuple(
             msgspec.structs.replace(
-                gate, row_encoding=fit_row_encoding(features[gate], bit_count) if bit_count else None
+                gate,
+                row_encoding=fit_row_encoding(features[gate], bit_count) if bit_count else None,
+                coarse_encoding=None,
             )
             if gate in features
             else gate
@@ -129,5 +162,46 @@ def fit_row_encodings(pair: ModelPair, rows: LabelledRows) -> tuple[Gate, ...]:
         rounded = codec.round_features(reference.rows.decision_types, reference.rows.features)
         # Fewer than 8 bits cost CPU time, and must not pass through sampling error.
         if reference.compare_logits(runtime.compute_logits(rounded)).limit_ratio <= (1 if bit_count >= 8 else 0.5):
-            return gates
+            is_integer = np.any([(values == np.rint(values)).all(axis=0) for values in features.values()], axis=0)
+            coarse = _fit_coarse_encoding(ModelPair(pair.tower, pair.hub, gates), reference, runtime, is_integer)
+            return _attach_coarse_encoding(gates, coarse)
     return replace_encodings(None)
+
+
+def _fit_coarse_encoding(
+    pair: ModelPair, reference: ReferenceAnswers, runtime: Runtime, is_integer: NDArray[np.bool_]
+) -> CoarseEncoding | None:
+    """Return the levels whose answers are much nearer to the exact ones than a fallback is.
+
+    Each doubling of a column's effect gets it one more bit, which minimizes the squared error of the answers.
+    """
+    types, features = reference.rows.decision_types, reference.rows.features
+    compact = RowCodec(pair.gates, column_count := features.shape[1])
+    if compact.compact_row_bytes + 4 * max(head.class_count for head in pair.hub.spec.heads) < _MIN_COARSE_EXCHANGE_BYTES:
+        return None
+
+    def create_codec(priorities: NDArray[np.uint8], threshold: int) -> RowCodec:
+        encoding = CoarseEncoding(priorities.tobytes(), (threshold,), ())
+        return RowCodec(_attach_coarse_encoding(pair.gates, encoding), column_count).levels[-1]
+
+    uniform = create_codec(np.where(is_integer, EXACT_PRIORITY, 3 * PRIORITY_PER_BIT).astype(np.uint8), 0)
+    sensitivities = reference.measure_sensitivities(runtime, uniform.round_features(types, features))
+    relative_bits = np.log2(np.maximum(sensitivities / (sensitivities.max() or 1), 2.0**-32)) / 2
+    priorities = np.where(is_integer, EXACT_PRIORITY, PRIORITY_PER_BIT * (relative_bits + 16)).astype(np.uint8)
+    candidates = range(-16 * PRIORITY_PER_BIT, 16 * PRIORITY_PER_BIT)
+    mean_bits = {item: compute_bit_counts(priorities, item, compact.bit_count).mean() for item in candidates}
+    fallback_loss = reference.compare_logits(compute_all_logits(pair.tower, features))
+    shares: dict[int, float] = {}
+    for bit_share in _COARSE_BIT_SHARES:
+        max_bits = max(bit_share * compact.bit_count, mean_bits[candidates[-1]])
+        threshold = next(item for item in candidates if mean_bits[item] <= max_bits)
+        codec = create_codec(priorities, threshold)
+        loss = reference.compare_logits(runtime.compute_logits(codec.round_features(types, features)), codec)
+        if not (loss.limit_ratio <= 1 or np.less(loss, _MAX_FALLBACK_LOSS_SHARE * np.array(fallback_loss)).all()):
+            break
+        shares[threshold] = round(loss.changed_action_share, 4)
+    return CoarseEncoding(priorities.tobytes(), tuple(shares), tuple(shares.values())) if shares else None
+
+
+def _attach_coarse_encoding(gates: tuple[Gate, ...], encoding: CoarseEncoding | None) -> tuple[Gate, ...]:
+    return tuple(msgspec.structs.replace(gate, coarse_encoding=encoding) for gate in gates)

@@ -15,7 +15,8 @@ class Batch(msgspec.Struct, eq=False):
     rows: list[UncertainRow]
     """They share one model, and are in order of priority."""
     body: bytes
-    is_compact: bool
+    flags: int
+    """The DecisionFlag and the coarse level of its answers."""
     answer_bytes: int
     request_bytes: int
     response_bytes: int

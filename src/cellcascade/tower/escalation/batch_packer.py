@@ -8,8 +8,9 @@ from typing import Any
 import numpy as np
 
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
-from cellcascade.model.format.row_encoding import BODY_HEADER_BYTES, MAX_BODY_ROWS
+from cellcascade.model.format.row_encoding import MAX_BODY_ROWS
 from cellcascade.model.serving.served_model import ServedModel
+from cellcascade.protocol.client import COARSE_LEVEL_SHIFT, DecisionFlag
 from cellcascade.protocol.escalation import (
     ANSWER_OVERHEAD_BYTES,
     MESSAGE_OVERHEAD_BYTES,
@@ -29,13 +30,14 @@ _get_decision_type, _get_features = attrgetter("decision_type"), attrgetter("fea
 class BatchPacker:
     """Packs the rows of one generation in one encoding."""
 
-    def __init__(self, scheduler: LinkScheduler, model: ServedModel, is_compact: bool) -> None:
+    def __init__(self, scheduler: LinkScheduler, model: ServedModel, is_compact: bool, level: int = 0) -> None:
         self._scheduler = scheduler
-        self._codec = codec = model.row_codec
+        self._codec = codec = model.row_codec.levels[level]
         self._is_compact = is_compact and codec.has_compact_encoding
         self._row_bytes: float = codec.compact_row_bytes if self._is_compact else codec.exact_row_bytes
         """A moving average for compact rows, whose size depends on their values."""
-        self._answer_bytes = 4 * model.gate.class_count
+        self._answer_bytes = codec.get_answer_bytes(model.gate.class_count)
+        self._flags = int(DecisionFlag.REDUCED_PRECISION) | level << COARSE_LEVEL_SHIFT if self._is_compact else 0
         self._has_new_sample = False
         self._expiry_s = 0.0
 
@@ -50,7 +52,7 @@ class BatchPacker:
 
     def compute_wire_bytes(self, row_count: int, body_bytes: int = 0) -> tuple[int, int]:
         """Return the most that a request with `row_count` rows and its response take, in all their datagrams."""
-        body_bytes = body_bytes or BODY_HEADER_BYTES + int(row_count * self._row_bytes)
+        body_bytes = body_bytes or self._codec.header_bytes + int(row_count * self._row_bytes)
         overhead_bytes = self._scheduler.datagram_overhead_bytes
         part_count = count_parts(body_bytes, self._scheduler.max_payload_bytes) if row_count == 1 else 1
         response_bytes = RESPONSE_OVERHEAD_BYTES + ANSWER_OVERHEAD_BYTES + row_count * self._answer_bytes
@@ -58,12 +60,17 @@ class BatchPacker:
             response_bytes + overhead_bytes
         )
 
+    def compute_wire_rates(self, rows_per_s: float, min_interval_s: float) -> tuple[float, float]:
+        """Return the bytes per second of requests and of responses, with a batch in each `min_interval_s` or more."""
+        row_count = max(min(round(rows_per_s * min_interval_s), self._count_datagram_rows()), 1)
+        request_bytes, response_bytes = self.compute_wire_bytes(row_count)
+        return rows_per_s * request_bytes / row_count, rows_per_s * response_bytes / row_count
+
     def count_rows(self, credit_bytes: int) -> int:
         """Return how many rows fit both `credit_bytes` and one datagram. A single row may need several datagrams."""
         if (spare_bytes := credit_bytes - sum(self.compute_wire_bytes(1))) < 0:
             return 0
-        datagram_rows = self._get_max_rows_bytes() // max(self._row_bytes, self._answer_bytes)
-        return int(min(1 + spare_bytes // (self._row_bytes + self._answer_bytes), datagram_rows or 1, MAX_BODY_ROWS))
+        return min(1 + int(spare_bytes // (self._row_bytes + self._answer_bytes)), self._count_datagram_rows())
 
     def select_rows(
         self,
@@ -99,11 +106,15 @@ class BatchPacker:
             parts = self._codec.encode_exact_rows(map(_get_decision_type, rows), map(_get_features, rows))
         body = self._codec.join_rows(parts, self._is_compact)
         sizes_bytes = len(rows) * self._answer_bytes, *self.compute_wire_bytes(len(rows), len(body))
-        return Batch(rows, body, self._is_compact, *sizes_bytes, min(map(get_deadline_s, rows)))
+        return Batch(rows, body, self._flags, *sizes_bytes, min(map(get_deadline_s, rows)))
 
     def _encode_compact_rows(self, rows: list[UncertainRow]) -> list[bytes]:
         table = np.frombuffer(b"".join(map(_get_features, rows)), np.float32).reshape(len(rows), -1)
         return self._codec.encode_compact_rows(np.frombuffer(bytes(map(_get_decision_type, rows)), np.uint8), table)
 
+    def _count_datagram_rows(self) -> int:
+        return min(int(self._get_max_rows_bytes() // max(self._row_bytes, self._answer_bytes)) or 1, MAX_BODY_ROWS)
+
     def _get_max_rows_bytes(self) -> int:
-        return self._scheduler.max_payload_bytes - _HEADER_BYTES - BODY_HEADER_BYTES
+        codec, body_bytes = self._codec, self._scheduler.max_payload_bytes - _HEADER_BYTES
+        return (min(body_bytes, codec.max_coarse_body_bytes) if codec.level else body_bytes) - codec.header_bytes

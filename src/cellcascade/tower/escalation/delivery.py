@@ -5,9 +5,12 @@ import struct
 from collections import defaultdict, deque
 from collections.abc import Callable
 
+import numpy as np
+
 from cellcascade.link.datagram.flow import Exchange
 from cellcascade.link.datagram.schedule import MAX_TICK_S
-from cellcascade.protocol.client import DecisionFlag, FallbackReason, Source
+from cellcascade.model.format.answer_encoding import SHORT_ANSWER_BYTES, decode_short_answers
+from cellcascade.protocol.client import FallbackReason, Source, get_coarse_level
 from cellcascade.protocol.escalation import PROBE_INTERVAL_S
 from cellcascade.telemetry.escalations import EscalationAccount, MissCause
 from cellcascade.tower.escalation.batch import Batch, find_miss_cause
@@ -15,7 +18,7 @@ from cellcascade.tower.row import UncertainRow, deliver_decisions
 
 _EVIDENCE_DELAY_S = 0.5
 """A timeout gets its cause this long after its deadline, when late responses and probes have returned."""
-_ESCALATED, _REDUCED_PRECISION = int(Source.ESCALATED), int(DecisionFlag.REDUCED_PRECISION)
+_ESCALATED = int(Source.ESCALATED)
 _PREDICTED_CAUSES = MissCause.LINK_CAPACITY, MissCause.LINK_DELAY, MissCause.TOWER_STALL
 """These follow from a predicted arrival time, which both a late read and jitter delay."""
 _CAUSES = {
@@ -73,9 +76,13 @@ class Delivery:
         """`answer` holds the hub's probabilities for a prefix of the rows of `batch`."""
         if now_s >= batch.expiry_s:
             self.expire_rows(batch, now_s)
-        gate, rows, failed_rows = batch.rows[0].model.gate, [], []
-        if len(answer) % (4 * gate.class_count) or len(answer) > batch.answer_bytes:
+        model, level, rows, failed_rows = batch.rows[0].model, get_coarse_level(batch.flags), [], []
+        gate, codec = model.gate, model.row_codec.levels[level]
+        if len(answer) % codec.get_answer_bytes(gate.class_count) or len(answer) > batch.answer_bytes:
             return
+        if codec.has_short_answers(gate.class_count):
+            counts = [model.class_counts[row.decision_type] for row in batch.rows[: len(answer) // SHORT_ANSWER_BYTES]]
+            answer = decode_short_answers(answer, np.array(counts), gate.class_count).tobytes()
         for row, values in zip(batch.rows, struct.iter_unpack(f"<{gate.class_count}f", answer), strict=False):
             if row.is_delivered:
                 continue
@@ -87,12 +94,14 @@ class Delivery:
             else:
                 failed_rows.append(row)
         if rows:
-            deliver_decisions(rows, _ESCALATED, 0, _REDUCED_PRECISION * batch.is_compact, self._metrics)
+            deliver_decisions(rows, _ESCALATED, 0, batch.flags, self._metrics)
             self._metrics["escalated_total"] += len(rows)
             if self._is_standby:
                 self._metrics["standby_escalated_total"] += len(rows)
                 self._metrics["overflow_rows_total"] += sum(row.is_overflow for row in rows)
-            self._metrics["reduced_precision_total"] += len(rows) * batch.is_compact
+            if batch.flags:
+                self._metrics["reduced_precision_total"] += len(rows)
+                self._metrics["coarse_rows_total"] += len(rows) if level else 0
             row, remote_s = rows[0], exchange.arrival_s - exchange.sent_s
             local_times_s = row.read_s - row.issued_s, now_s - row.read_s - remote_s
             self._account.record_times(*local_times_s, remote_s - exchange.hold_s, exchange.hold_s, len(rows))

@@ -24,6 +24,7 @@ from cellcascade.tower.escalation.link_utilization import (
     EARLIER_COPY,
     EXACT_ROWS,
     LAST_COPY,
+    MAX_FIRST_UTILIZATION,
     LinkUtilization,
 )
 from cellcascade.tower.escalation.worker_selector import HubWorker, WorkerSelector
@@ -78,8 +79,8 @@ class Escalator:
             scheduler, self.selector, self._utilization, self.delivery, on_response, self._message_ids
         )
         self._model: ServedModel | None = None
-        self._packers: tuple[BatchPacker, BatchPacker]
-        """The exact and the compact one of `_model`."""
+        self._packers: list[BatchPacker]
+        """Of `_model`: the exact one, the compact one, and then the coarse ones."""
         self._refusal = FallbackReason.NONE
         """Why all rows fall back at once, if they do."""
         self._tower_delay = DelayEstimator(1 / 64, 0.0, 0.0)
@@ -146,12 +147,25 @@ class Escalator:
             self._send_probes(self._model, now_s)
             self._schedule_idle_plan(now_s)
 
-    def _create_packers(self, model: ServedModel) -> tuple[BatchPacker, BatchPacker]:
-        return BatchPacker(self.scheduler, model, False), BatchPacker(self.scheduler, model, True)
+    def _create_packers(self, model: ServedModel) -> list[BatchPacker]:
+        packers = [BatchPacker(self.scheduler, model, True, codec.level) for codec in model.row_codec.levels]
+        return [BatchPacker(self.scheduler, model, is_compact=False), *packers]
+
+    def _select_reduced_packer(self, packers: list[BatchPacker], now_s: float) -> BatchPacker:
+        """Return the most precise of the compact and coarse `packers` with which the link carries the demand."""
+        if len(packers) > 2:
+            rows_per_s = self._utilization.estimate_rows_per_s(len(self.rows), now_s)
+            for packer in packers[1:-1]:
+                wire_rates = packer.compute_wire_rates(rows_per_s, self.schedule.send_interval_s)
+                if self._utilization.compute_duration_s(*wire_rates) <= MAX_FIRST_UTILIZATION:
+                    return packer
+        return packers[-1]
 
     def _update_plan(self, now_s: float) -> None:
         scheduler, selector = self.scheduler, self.selector
-        self._packers[1].expire_estimate([row for row in self.rows[-4:] if row.model is self._model], now_s)
+        sample_rows = [row for row in self.rows[-4:] if row.model is self._model]
+        for packer in self._packers[1:]:
+            packer.expire_estimate(sample_rows, now_s)
         selector.update_workers(max(self.schedule.slack_s / 3, 4 * HOST_TIME_S))
         workers = selector.list_usable_workers(now_s)
         self._round_trip_s = sum([worker.round_trip_s for worker in workers]) / max(len(workers), 1)
@@ -236,7 +250,7 @@ class Escalator:
                 ready_s = link.uplink_idle_s - schedule.fragment_time_s
             if ready_s > now_s + TIMER_RESOLUTION_S / 2:
                 self._link_ready_s = ready_s
-                finish_s = link.predict_finish_s(*self._packers[1].compute_wire_bytes(1), ready_s)
+                finish_s = link.predict_finish_s(*self._packers[-1].compute_wire_bytes(1), ready_s)
                 self._shed_late_rows(finish_s + self._round_trip_s, now_s)
                 return
             self._send_batch(now_s, next_step_s)
@@ -260,6 +274,7 @@ class Escalator:
         if self._utilization.is_below(BACKUP_DATAGRAM, now_s):  # Otherwise a batch follows the copies that are due.
             workers = self.selector.exclude_leaders(workers, len(rows))
         batch = packer.encode_batch(rows)
+        self._utilization.record_rows(len(batch.rows), now_s)
         batch.remaining_attempt_count = self.schedule.attempt_count
         sent_rows = set(batch.rows) if len(batch.rows) < len(self.rows) else None
         self.rows = [row for row in self.rows if row not in sent_rows] if sent_rows else []
@@ -268,7 +283,8 @@ class Escalator:
     def _plan_batch(self, rows: list[UncertainRow], now_s: float) -> tuple[BatchPacker, list[UncertainRow]]:
         """A link with capacity carries any row that may be on time. An overloaded one carries those that should be."""
         link, credit_bytes = self.scheduler.model, self.scheduler.get_escalation_credit_bytes(now_s)
-        packer, compact_packer = self._packers if rows[0].model is self._model else self._create_packers(rows[0].model)
+        packers = self._packers if rows[0].model is self._model else self._create_packers(rows[0].model)
+        packer, compact_packer = packers[:2]
         request_bytes, response_bytes = packer.compute_wire_bytes(len(rows))
         is_affordable = request_bytes + response_bytes <= credit_bytes
         queue_s = 0.0 if self.scheduler.has_transfer() else max(link.uplink_idle_s - now_s, 0.0)
@@ -278,7 +294,7 @@ class Escalator:
             request_bytes <= self.scheduler.mtu.size_bytes or self.schedule.send_interval_s == self.schedule.tick_s
         )
         if not (is_affordable and is_short and is_whole and self._utilization.is_below(EXACT_ROWS, now_s)):
-            packer = compact_packer
+            packer = self._select_reduced_packer(packers, now_s)
         max_count = packer.count_rows(credit_bytes)
         if len(rows) > 1 and (now_s < self._shedding_end_s or not is_affordable):
             # A short queue is indistinguishable from jitter. The upper bound keeps the batches efficient.
@@ -293,7 +309,7 @@ class Escalator:
     def _shed_late_rows(self, arrival_s: float, now_s: float) -> None:
         """Shed the rows whose deadline precedes `arrival_s`. On an idle link, a stall of the tower is the cause."""
         scheduler, row_count = self.scheduler, len(self.rows)
-        has_credit = self._packers[1].count_rows(scheduler.get_escalation_credit_bytes(now_s)) > 0
+        has_credit = self._packers[-1].count_rows(scheduler.get_escalation_credit_bytes(now_s)) > 0
         is_overloaded = not (has_credit and self._utilization.is_below(LAST_COPY, now_s))
         stalled_rows = [
             row for row in self.rows if row.read_s - row.issued_s > min(self.schedule.slack_s, ROW_LIFETIME_S) / 2
@@ -303,6 +319,7 @@ class Escalator:
             row_count = len(self.rows)
         is_link_busy = is_overloaded or scheduler.model.uplink_idle_s > now_s
         self._shed_rows(FallbackReason.LINK_BUDGET if is_link_busy else FallbackReason.LOCAL_DEADLINE, arrival_s)
+        self._utilization.record_rows(row_count - len(self.rows), now_s)
         if is_overloaded and len(self.rows) < row_count:
             self._shedding_end_s = now_s + _SHEDDING_MEMORY_S
 

@@ -37,13 +37,18 @@ def delay_reads(virtual_socket, get_delay_s):
 class VirtualLink:
     """The hub's machines are `a`, `b` and `c`, and serve generations 1 and 2."""
 
-    def __init__(self, feature_count=32, seed=0, links=None, **conditions):
+    def __init__(self, feature_count=32, seed=0, links=None, class_count=4, **conditions):
         self.fleet = fleet = create_fleet(
             seed=seed,
             phases=[{"duration_s": 200}],
             topology={"towers_per_hub": [1]},
             quotas={"tower_cores": 1},
-            load={"decisions_per_s": 0, "outcomes_per_s": 0, "feature_count": feature_count},
+            load={
+                "decisions_per_s": 0,
+                "outcomes_per_s": 0,
+                "feature_count": feature_count,
+                "class_count": class_count,
+            },
             network={"tower": {"rate_mbps": 2, "round_trip_ms": 10} | conditions},
             fleet={"links": links or {}},
             costs=FAST_TOWER_COSTS,

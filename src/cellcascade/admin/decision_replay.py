@@ -11,9 +11,10 @@ from cellcascade.model.client_schema import map_class_names
 from cellcascade.model.schema import Schema
 from cellcascade.model.schema_change import convert_features
 from cellcascade.model.serving.fallback import FallbackModel
+from cellcascade.model.serving.hub_answers import EXACT_LEVEL, compute_hub_answers
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, ModelPair
-from cellcascade.protocol.client import DecisionFlag, Source
+from cellcascade.protocol.client import DecisionFlag, Source, get_coarse_level
 
 _BATCH_ROWS = 256
 
@@ -48,6 +49,12 @@ class DecisionReplayer:
         except InputError as error:
             raise InputError(f"generation {self._tower.generation} cannot read the logged inputs: {error}") from error
 
+    def _get_level(self, flags: DecisionFlag) -> int:
+        """Another generation can have fewer levels than that of the record."""
+        codec = self._tower.row_codec
+        is_reduced = codec.has_compact_encoding and DecisionFlag.REDUCED_PRECISION in flags
+        return min(get_coarse_level(flags.value), len(codec.levels) - 1) if is_reduced else EXACT_LEVEL
+
     def _replay_batch(self, records: list[DecisionRecord], features: Floats) -> None:
         """A fallback stays one. Other rows keep their source in their own generation, and pass the gate in another."""
         tower, gate, names = self._tower, self._tower.gate, map_class_names(self._tower.schema)
@@ -62,11 +69,16 @@ class DecisionReplayer:
         ]
         hub_answers = {}
         if indices := [index for index, source in enumerate(sources) if source is Source.ESCALATED]:
-            rows, codec = features[indices], tower.row_codec
-            if codec.has_compact_encoding:
-                is_reduced = [[DecisionFlag.REDUCED_PRECISION in records[index].flags] for index in indices]
-                rows = np.where(is_reduced, codec.round_features(types[indices], rows), rows)
-            hub_probabilities = gate.compute_hub_probabilities(self._hub.compute_logits(rows), types[indices])
+            levels = np.array([self._get_level(records[index].flags) for index in indices])
+            hub_probabilities = compute_hub_answers(
+                self._pair.hub.spec,
+                self._hub.compute_logits,
+                gate,
+                tower.row_codec,
+                types[indices],
+                features[indices],
+                levels,
+            )
             hub_answers = dict(zip(indices, hub_probabilities.tolist(), strict=True))
         fallback_values, fallback_confidences, _ = self._fallback.answer_rows(types, features)
         for index, (record, (values, confidence, _, _)) in enumerate(zip(records, answers, strict=True)):

@@ -247,6 +247,8 @@ def publish_models(
     thresholds = {gate.decision_type.label: round(gate.threshold, 4) for gate in pair.gates}
     counts = {"tower": pair.tower.spec.parameter_count, "hub": pair.hub.spec.parameter_count}
     bit_count = max((gate.row_encoding.bit_count for gate in pair.gates if gate.row_encoding), default=32)
+    coarse_shares = coarse.changed_action_shares if (coarse := pair.gates[0].coarse_encoding) else ()
+    coarse_text = f"; coarser levels change {', '.join(f'{share:.1%}' for share in coarse_shares)} of the actions"
     result = {"generation": generation, "thresholds": thresholds, "trainable_parameters": counts}
     trial_text = (
         "" if skip_canary or not current else "\nIt is in its trial now; `cellcascade status` shows the verdict."
@@ -262,6 +264,7 @@ def publish_models(
         | {
             "schema": pair.schema,
             "row_encoding_bits": bit_count,
+            "coarse_changed_action_shares": coarse_shares,
             "compared_parts": compared_parts,
             "serving": serving,
             "kept_parts": kept_parts,
@@ -269,7 +272,7 @@ def publish_models(
         f"Published generation {generation}.\n{kept_text}{action_text}"
         f"Inputs: {'; '.join(map(_format_input, pair.schema.inputs))}\n"
         f"Compared with the framework's probabilities: {', '.join(compared_parts) or 'none'}\n"
-        f"Escalated rows: {bit_count} bits per feature on a full link\n"
+        f"Escalated rows: {bit_count} bits per feature on a full link{coarse_text if coarse else ''}\n"
         f"Tower model: {serving['tower']}\nHub model: {serving['hub']}\n"
         f"Confidence thresholds: {', '.join(f'{label} {value}' for label, value in thresholds.items())}\n"
         f"Trainable parameters: tower {counts['tower']:,}, hub {counts['hub']:,}" + trial_text,

@@ -133,6 +133,7 @@ class SampledDecision(msgspec.Struct, array_like=True):
     features: bytes
     """float32 values."""
     probabilities: list[float]
+    coarse_level: int = 0
 
 
 class FaultRecord(msgspec.Struct, kw_only=True):

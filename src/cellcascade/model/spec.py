@@ -154,6 +154,8 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
     """Empty, or the encoded FallbackHead that answers shed rows. Release 0.4 would leave it out of the content hash."""
     input_profile: bytes = b""
     """Empty, or quantiles of the import's calibration rows, with which towers detect drift. It affects no answer."""
+    coarse_encoding: CoarseEncoding | None = None
+    """Release 0.4 would leave it out of the content hash."""
 
     def get_class_weights(self, for_hub: bool) -> tuple[float, ...]:
         return self.hub_class_weights if for_hub else self.tower_class_weights
@@ -168,12 +170,15 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
             hub_class_weights=(),
             input_profile=b"",
             fallback=b"",
+            coarse_encoding=None,
         )
 
     def list_hashed_fields(self) -> list[Any]:
         """Return the fields that affect answers, without trailing defaults, so that a new field changes no hash."""
         fields = msgspec.structs.fields(self)[: self.__struct_fields__.index("tower_class_weights")]
         values = [getattr(self, field.name) for field in fields]
+        if self.coarse_encoding:
+            return [*values, self.fallback, self.coarse_encoding]
         if self.fallback:
             return [*values, self.fallback]
         while values[-1] == fields[len(values) - 1].default:

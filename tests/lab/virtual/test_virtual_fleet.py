@@ -87,7 +87,7 @@ def test_import_is_downloaded_within_the_budget():
 
 
 def test_answer_of_another_row_is_counted_as_wrong(monkeypatch):
-    create_generation(1, 32)
+    create_generation(1, 32, 4)
     compute = ConfidenceGate.compute_hub_probabilities
     monkeypatch.setattr(ConfidenceGate, "compute_hub_probabilities", lambda *rows: compute(*rows)[::-1].copy())
     with create_small_fleet() as fleet:

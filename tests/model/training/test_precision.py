@@ -57,3 +57,31 @@ def test_estimate_from_few_rows_matches_the_count_on_many():
 def test_row_that_fails_at_reduced_precision_exceeds_the_limit():
     exact = np.float32([[0.2, 0.8], [0.6, 0.4]])
     assert not estimate_precision_loss(exact, exact * np.float32([[1], [np.nan]]), -np.eye(2)).limit_ratio <= 1
+
+
+def create_wide_pair(hub_weights):
+    """The tower reads only the first of 96 columns. The last one is an integer."""
+    arrays = {"layer0.weight": np.float32(np.outer(hub_weights, [0, 1])), "layer0.bias": np.zeros(2, np.float32)}
+    hub = build_model("mlp", 96, [Head(DecisionType.HANDOFF, 2)], arrays, [])
+    tower_weights = np.float32(np.outer(hub_weights * (np.arange(96) == 0), [0, 1]))
+    tower = dataclasses.replace(hub, tensors=arrays | {"layer0.weight": tower_weights})
+    features, zeros = np.random.default_rng(0).standard_normal((4000, 96), np.float32), np.zeros(4000, np.uint8)
+    features[:, -1] = np.rint(30 * features[:, -1])
+    return ModelPair(tower, hub, (Gate(DecisionType.HANDOFF, 0.3, 1.0, 1.0),)), LabelledRows(zeros, features, zeros)
+
+
+def test_coarse_levels_spend_their_bits_on_the_columns_that_the_hub_reads():
+    pair, rows = create_wide_pair(np.repeat([0.5, 0.01, 0], [8, 87, 1]))
+    (gate,) = fit_row_encodings(pair, rows)
+    compact, *_, coarsest = RowCodec([gate], 96).levels
+    rounded = coarsest.round_features(rows.decision_types, rows.features)
+    exact, reduced = (compute_all_logits(pair.hub, features).argmax(axis=1) for features in (rows.features, rounded))
+    assert coarsest.compact_row_bytes < 0.3 * compact.compact_row_bytes
+    assert 0 < (exact != reduced).mean() <= gate.coarse_encoding.changed_action_shares[-1] < 0.05
+    np.testing.assert_array_equal(rounded[:, -1], rows.features[:, -1])
+
+
+def test_level_that_is_hardly_better_than_a_fallback_is_left_out():
+    pair, rows = create_wide_pair(np.repeat([0.2, 0], [95, 1]))
+    (gate,) = fit_row_encodings(pair, rows)
+    assert 0 < len(gate.coarse_encoding.thresholds) < 5

@@ -137,3 +137,17 @@ def test_stalls_of_the_tower_are_not_mistaken_for_a_full_link(rows_per_s):
     link.stall_periodically(0.02, 0.07)
     link.apply_load(rows_per_s, 8)
     assert link.count_reasons()[FallbackReason.LINK_BUDGET] < 0.01 * link.row_count
+
+
+@pytest.mark.parametrize(("feature_count", "class_count"), [(256, 4), (32, 64), (256, 64)])
+def test_rows_become_coarse_instead_of_falling_back_and_only_then(feature_count, class_count):
+    link = VirtualLink(feature_count, class_count=class_count, round_trip_ms=20)
+    link.apply_load(100, 1)
+    assert link.context.metrics["coarse_rows_total"] == 0
+    indices = link.apply_load(800, 2)
+    assert link.context.metrics["coarse_rows_total"] > 0.8 * len(indices)
+    link.apply_load(100, 0.5)
+    coarse_count = link.context.metrics["coarse_rows_total"]
+    link.apply_load(100, 1)
+    assert link.measure_on_time_share() == 1
+    assert link.context.metrics["coarse_rows_total"] == coarse_count

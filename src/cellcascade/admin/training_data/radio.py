@@ -42,7 +42,10 @@ TRAINING_SITE_COUNT = 32
 class RadioSimulator:
     """A Workload. The first CURRENT_FEATURE_COUNT columns are current; every further four add a second of history."""
 
-    def __init__(self, hub_feature_count: int = 32, tower_feature_count: int = CURRENT_FEATURE_COUNT) -> None:
+    def __init__(
+        self, hub_feature_count: int = 32, tower_feature_count: int = CURRENT_FEATURE_COUNT, class_count: int = 4
+    ) -> None:
+        """The interference decision has `class_count` levels."""
         if not 1 <= tower_feature_count <= hub_feature_count <= MAX_FEATURE_COUNT:
             raise InputError(
                 f"expected 1 <= tower_feature_count ({tower_feature_count}) <= hub_feature_count "
@@ -50,7 +53,11 @@ class RadioSimulator:
             )
         self.heads: tuple[Head, ...] = (
             Head(DecisionType.HANDOFF, REPORTED_CELL_COUNT),
-            Head(DecisionType.INTERFERENCE, len(INTERFERENCE_SINR_LIMITS_DB) + 1),
+            Head(DecisionType.INTERFERENCE, class_count),
+        )
+        positions = np.linspace(0, len(INTERFERENCE_SINR_LIMITS_DB) - 1, class_count - 1)
+        self._sinr_limits_db = np.interp(
+            positions, range(len(INTERFERENCE_SINR_LIMITS_DB)), INTERFERENCE_SINR_LIMITS_DB
         )
         self.tower_feature_count = tower_feature_count
         self.hub_feature_count = hub_feature_count
@@ -111,7 +118,7 @@ class RadioSimulator:
         labels = np.where(
             decision_types == DecisionType.HANDOFF,
             scores_db.argmax(axis=1),
-            np.digitize(future_sinr_db, INTERFERENCE_SINR_LIMITS_DB),
+            np.digitize(future_sinr_db, self._sinr_limits_db),
         )
         return LabelledRows(
             decision_types,

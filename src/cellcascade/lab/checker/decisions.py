@@ -50,6 +50,7 @@ class Sample(msgspec.Struct, array_like=True):
     probabilities: list[float]
     is_reduced_precision: bool = False
     is_fallback_model: bool = False
+    coarse_level: int = 0
 
 
 class ShedRows(msgspec.Struct, array_like=True):
@@ -227,6 +228,7 @@ class TowerHistory:
                 sample.probabilities,
                 bool(self._responses["reason"][row] == REASON_REDUCED_PRECISION),
                 bool(self._responses["reason"][row] == REASON_FALLBACK_MODEL),
+                sample.coarse_level,
             )
             for sample in read_json_lines(self._sample_path, SampledDecision)
             if self._is_decided[row := sample.row_index]

@@ -1,7 +1,7 @@
 """Checks `generation_match` by recomputing sampled decisions, and scores those decisions against their labels."""
 
 from collections import defaultdict
-from functools import lru_cache
+from functools import lru_cache, partial
 from operator import attrgetter
 
 import numpy as np
@@ -16,16 +16,17 @@ from cellcascade.model.format.row_encoding import RowCodec
 from cellcascade.model.serving.fallback import FallbackModel
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import compute_row_losses
+from cellcascade.model.serving.hub_answers import EXACT_LEVEL, compute_hub_answers
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.serving.served_model import ServedModel
-from cellcascade.model.spec import DecisionType
+from cellcascade.model.spec import DecisionType, Floats
 
 PROBABILITY_TOLERANCE = 2e-4
 """Covers float32 rounding, which depends on the batch size and the CPU."""
 
 _SHED_BATCH_ROWS = 1024
 _SCORE_DTYPE = np.dtype(
-    [("decision_type", "u1"), ("is_positive", "?")]
+    [("decision_type", "u1"), ("is_positive", "?"), ("is_escalated", "?"), ("has_changed_action", "?")]
     + [(f"{system}_{figure}", "f8") for system in ("tower_only", "cascade") for figure in ("loss", "score")]
 )
 
@@ -85,6 +86,12 @@ def compute_log_loss(scores: NDArray[np.void]) -> LogLoss:
     return LogLoss(float(scores["tower_only_loss"].mean()), float(scores["cascade_loss"].mean()))
 
 
+def compute_changed_action_share(scores: NDArray[np.void]) -> float | None:
+    """Return the share of the escalated samples whose action differs from that for the exact row."""
+    has_changed = scores["has_changed_action"][scores["is_escalated"]]
+    return float(has_changed.mean()) if len(has_changed) else None
+
+
 def compute_quality(scores: NDArray[np.void]) -> dict[str, Quality]:
     return {
         decision_type.name.lower(): Quality(
@@ -121,14 +128,21 @@ def _recompute_generation(history: History, number: int, samples: list[Sample]) 
     escalated = np.flatnonzero(is_escalated)
     tower_only, confidence, _ = gate.evaluate_tower(compute_all_logits(tower, features), types, features)
     expected, actual = tower_only.copy(), np.zeros_like(tower_only)
-    hub_features = features.copy()
-    if reduced := [index for index, sample in enumerate(samples) if sample.is_reduced_precision]:
-        if not (codec := RowCodec(manifest.gates, manifest.feature_count)).has_compact_encoding:
-            raise InputError("decisions have reduced precision, but the core validated no such encoding")
-        hub_features[reduced] = codec.round_features(types[reduced], features[reduced])
-    hub_logits = compute_all_logits(hub, hub_features[escalated], for_hub=True)
-    hub_only = gate.compute_hub_probabilities(hub_logits, types[escalated])
-    expected[escalated] = gate.blend_probabilities(tower_only[escalated], hub_only, types[escalated])
+    codec = RowCodec(manifest.gates, manifest.feature_count)
+    levels = np.array([sample.coarse_level if sample.is_reduced_precision else EXACT_LEVEL for sample in samples])
+
+    def compute_escalated(indices: NDArray[np.intp], row_levels: NDArray[np.intp]) -> Floats:
+        compute_logits = partial(compute_all_logits, hub, for_hub=True)
+        hub_only = compute_hub_answers(
+            hub.spec, compute_logits, gate, codec, types[indices], features[indices], row_levels
+        )
+        return gate.blend_probabilities(tower_only[indices], hub_only, types[indices])
+
+    expected[escalated] = compute_escalated(escalated, levels[escalated])
+    has_changed_action = np.zeros(len(samples), bool)
+    if len(reduced := np.flatnonzero(levels != EXACT_LEVEL)):
+        exact = compute_escalated(reduced, np.full(len(reduced), EXACT_LEVEL))
+        has_changed_action[reduced] = gate.choose_actions(exact, types[reduced]) != actions[reduced]
     if shed := [index for index, sample in enumerate(samples) if sample.is_fallback_model]:
         fallback = FallbackModel(tower.spec.heads, manifest.gates, tower.resolve_schema(manifest.feature_count))
         if not fallback.decision_types.issuperset(types[shed].tolist()):
@@ -152,6 +166,7 @@ def _recompute_generation(history: History, number: int, samples: list[Sample]) 
         history.violations.add_violation("generation_match", message, len(wrong))
     scores = np.empty(len(samples), _SCORE_DTYPE)
     scores["decision_type"], scores["is_positive"] = types, labels != 0
+    scores["is_escalated"], scores["has_changed_action"] = is_escalated, has_changed_action
     for system, probabilities in (("tower_only", tower_only), ("cascade", actual)):
         scores[f"{system}_loss"] = compute_row_losses(probabilities, labels)
         scores[f"{system}_score"] = 1 - probabilities[:, 0]

@@ -14,6 +14,7 @@ from cellcascade.lab.checker.history import History
 from cellcascade.lab.checker.host_summary import merge_figures
 from cellcascade.lab.checker.links import LinkChecker
 from cellcascade.lab.checker.outputs import (
+    compute_changed_action_share,
     compute_log_loss,
     compute_quality,
     count_shed_escalations,
@@ -85,6 +86,7 @@ def build_report(history: History) -> Report:
         wrong_label_count=figures.get_total("wrong_label"),
         late_fallback_count=figures.get_total("late_fallback"),
         reduced_precision_count=figures.get_total("reduced_precision"),
+        changed_action_share=compute_changed_action_share(scores),
         shed_count=figures.get_total("shed"),
         fallback_counts=figures.count_fallbacks(),
         local_p999_ms=figures.compute_p999_ms("local_latency"),

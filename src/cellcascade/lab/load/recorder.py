@@ -19,7 +19,15 @@ from cellcascade.lab.history import (
     mark_shed_rows,
 )
 from cellcascade.lab.load.row_pool import RowPool
-from cellcascade.protocol.client import ESCALATED_DEADLINE_NS, DecisionFlag, ErrorCode, FallbackReason, Records, Source
+from cellcascade.protocol.client import (
+    ESCALATED_DEADLINE_NS,
+    DecisionFlag,
+    ErrorCode,
+    FallbackReason,
+    Records,
+    Source,
+    get_coarse_level,
+)
 
 
 class LoadProgress(msgspec.Struct):
@@ -109,6 +117,7 @@ class Recorder:
                 int(decisions["request_id"][index]),
                 self._pool.requests["features"][pool_indices[index]].tobytes(),
                 decisions["probabilities"][index].tolist(),
+                get_coarse_level(int(decisions["flags"][index])),
             )
             for index in np.flatnonzero(self._is_sampled[slots] & is_decided)
         ]

@@ -21,7 +21,7 @@ MAX_OUTCOME_POOL_ROWS = 16_384
 def create_workload(scenario: Scenario, traces_directory: Path | None) -> Workload:
     feature_count = scenario.load.feature_count
     if scenario.load.source == "radio":
-        return RadioSimulator(feature_count, min(feature_count, CURRENT_FEATURE_COUNT))
+        return RadioSimulator(feature_count, min(feature_count, CURRENT_FEATURE_COUNT), scenario.load.class_count)
     if traces_directory is None:
         raise InputError(f'scenario {scenario.name!r} has load.source = "traces"; pass --traces with their directory')
     if any(phase.drift for phase in scenario.phases):

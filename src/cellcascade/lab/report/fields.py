@@ -183,6 +183,8 @@ class Report(msgspec.Struct, kw_only=True):
     """The `deadline` violations in which a fallback arrived after 60 ms."""
     reduced_precision_count: int
     """On-time escalations whose features travelled with reduced precision."""
+    changed_action_share: float | None = None
+    """Of the sampled escalations, those whose action differs from that for the exact row."""
     shed_count: int
     """Rows that got the fallback model's answer or the `overloaded` error."""
     fallback_counts: dict[str, int]

@@ -28,6 +28,8 @@ def format_summary(report: Report) -> dict[str, str]:
         f"worst second {_format_figure(report.worst_second_on_time_escalation_share, '.2%')}), "
         f"{_format_figure(report.escalations_per_hub_cpu_second, ',.0f')} per hub CPU-second",
         "Fallbacks": format_counts(report.fallback_counts) or "none",
+        "Reduced precision": f"{report.reduced_precision_count:,} rows; "
+        f"{_format_figure(report.changed_action_share, '.2%')} of the escalations have another action",
         "Shed rows": f"{report.shed_count:,}",
         "Miss causes": format_counts(report.intervals[0].miss_causes) or "none reported",
         "Latency p99.9": f"local {_format_figure(report.local_p999_ms, '.1f', ' ms')}, "

@@ -14,6 +14,7 @@ from cellcascade.errors import InputError
 from cellcascade.lab.faults.specs import AnyFault, Degrade, Publish, RandomFaults, Rollback
 from cellcascade.lab.scenario.costs import CostSettings
 from cellcascade.lab.scenario.expectation import Expectation
+from cellcascade.model.schema import MAX_CLASS_COUNT
 
 MAX_EXTENDS_DEPTH = 8
 MAX_REPORTED_INTERVALS = 12
@@ -93,6 +94,8 @@ class LoadSettings(Section, frozen=True):
     source: Literal["radio", "traces"] = "radio"
     feature_count: Count = 32
     """Width of a simulated row."""
+    class_count: Annotated[int, msgspec.Meta(ge=2, le=MAX_CLASS_COUNT)] = 4
+    """Of the simulated interference decision."""
     decisions_per_s: NonNegative = 100.0
     """Mean over the towers."""
     peak_decisions_per_s: Positive = 2000.0

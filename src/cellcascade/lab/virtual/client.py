@@ -12,10 +12,20 @@ from cellcascade.lab.virtual.models import POOL_ROW_COUNT, create_generation, dr
 from cellcascade.lab.virtual.network import VirtualSocket
 from cellcascade.lab.virtual.process import Process
 from cellcascade.model.serving.cost import ModelCost
-from cellcascade.protocol.client import DecisionFlag, FallbackReason, FrameDecoder, FrameKind, Source, encode_frame
+from cellcascade.model.serving.hub_answers import EXACT_LEVEL
+from cellcascade.protocol.client import (
+    COARSE_LEVEL_SHIFT,
+    DecisionFlag,
+    FallbackReason,
+    FrameDecoder,
+    FrameKind,
+    Source,
+    encode_frame,
+)
 from cellcascade.protocol.labelling import FALLBACK_AGE_NS
 
-MAX_PROBABILITY_ERROR = 1e-5
+MAX_PROBABILITY_ERROR, MAX_COARSE_ERROR = 1e-5, 5e-5
+"""The second also covers the 16-bit values of a short answer."""
 OUTCOME_DTYPE = np.dtype(
     [
         *[(name, "<i8") for name in ("request_id", "issued_ns", "latency_ns")],
@@ -55,10 +65,10 @@ class ClientStream(VirtualSocket):
 
 
 class VirtualClient:
-    def __init__(self, feature_count: int) -> None:
+    def __init__(self, feature_count: int, class_count: int) -> None:
         self.stream: ClientStream | None = None
         self.row_count = 0
-        self._feature_count = feature_count
+        self._feature_count, self._class_count = feature_count, class_count
         self._empty_frame = encode_frame(FrameKind.REQUESTS, feature_count, b"")
         self._issued_ns = [np.empty(0, np.int64)]
         self._outcomes = [np.empty(0, OUTCOME_DTYPE)]
@@ -102,16 +112,14 @@ class VirtualClient:
         outcomes["latency_ns"] = times_ns[is_final]
         is_escalated = records["source"] == Source.ESCALATED.value
         is_reduced = records["flags"] & DecisionFlag.REDUCED_PRECISION.value > 0
+        levels = np.where(is_reduced, records["flags"].astype(int) >> COARSE_LEVEL_SHIFT, EXACT_LEVEL)
         indices = records["request_id"] % POOL_ROW_COUNT
         for number in set(records["generation"].tolist()):
-            generation = create_generation(number, self._feature_count)
-            expected = np.select(
-                [~is_escalated[:, None], is_reduced[:, None]],
-                [generation.tower_probabilities[indices], generation.compact_hub_probabilities[indices]],
-                generation.hub_probabilities[indices],
-            )
-            errors = np.abs(records["probabilities"] - expected).max(axis=1)
-            outcomes["is_wrong"] |= (records["generation"] == number) & ~(errors < MAX_PROBABILITY_ERROR)
+            generation = create_generation(number, self._feature_count, self._class_count)
+            remote, local = generation.hub_probabilities[levels, indices], generation.tower_probabilities[indices]
+            errors = np.abs(records["probabilities"] - np.where(is_escalated[:, None], remote, local)).max(axis=1)
+            is_correct = errors < np.where(levels > 0, MAX_COARSE_ERROR, MAX_PROBABILITY_ERROR)
+            outcomes["is_wrong"] |= (records["generation"] == number) & ~is_correct
         self._outcomes.append(outcomes)
 
     def list_outcomes(self) -> NDArray[np.void]:

@@ -60,7 +60,7 @@ class VirtualWorker:
     def load_models(self) -> None:
         feature_count, models = self._machine.scenario.load.feature_count, {}
         for number in self._machine.generations:
-            generation = create_generation(number, feature_count)
+            generation = create_generation(number, feature_count, self._machine.scenario.load.class_count)
             model = ServedModel(number, feature_count, generation.manifest.gates, generation.hub, for_hub=True)
             model.checksum = generation.manifest.content_checksum
             models[model] = estimate_model_cost(self._machine.scenario, for_hub=True)

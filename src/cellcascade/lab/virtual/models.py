@@ -6,11 +6,13 @@ import numpy as np
 
 from cellcascade.admin.training_data.radio import RadioSimulator
 from cellcascade.generation.manifest import Manifest, ModelRef
-from cellcascade.model.format.row_encoding import RowCodec, fit_row_encoding
+from cellcascade.model.format.row_encoding import PRIORITY_PER_BIT, RowCodec, fit_row_encoding
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.serving.gate import ConfidenceGate
+from cellcascade.model.serving.hub_answers import EXACT_LEVEL, compute_hub_answers
 from cellcascade.model.serving.mlp import MlpRuntime, create_mlp
-from cellcascade.model.spec import Floats, Gate, Model
+from cellcascade.model.spec import CoarseEncoding, Floats, Gate, Model
+from cellcascade.model.training.precision import COARSE_BIT_SHARES, MIN_COARSE_EXCHANGE_BYTES
 from cellcascade.protocol.client import Records, build_requests
 from cellcascade.storage.blob_ref import compute_blob_ref
 
@@ -27,10 +29,13 @@ def draw_requests(feature_count: int) -> Records:
 
 
 class VirtualGeneration:
-    def __init__(self, number: int, feature_count: int) -> None:
-        heads, requests = HEADS, draw_requests(feature_count)
+    def __init__(self, number: int, feature_count: int, class_count: int) -> None:
+        heads, requests = RadioSimulator(class_count=class_count).heads, draw_requests(feature_count)
         encoding = fit_row_encoding(requests["features"], _COMPACT_FEATURE_BITS)
-        gates = tuple(Gate(head.decision_type, 1.0, 1.0, 1.0, row_encoding=encoding) for head in heads)
+        thresholds = tuple(-round(share * _COMPACT_FEATURE_BITS * PRIORITY_PER_BIT) for share in COARSE_BIT_SHARES)
+        is_wide = 1 + feature_count + 4 * class_count >= MIN_COARSE_EXCHANGE_BYTES
+        coarse = CoarseEncoding(bytes(feature_count), thresholds, ()) if is_wide else None
+        gates = tuple(Gate(head.decision_type, 1.0, 1.0, 1.0, encoding, coarse_encoding=coarse) for head in heads)
         self.tower: Model = create_mlp((feature_count, 4), heads, 2 * number)
         self.hub: Model = create_mlp((feature_count, 4), heads, 2 * number + 1)
         self.manifest = Manifest(
@@ -45,13 +50,14 @@ class VirtualGeneration:
             receipt=compute_blob_ref(b""),
         )
         gate, features, decision_types = ConfidenceGate(heads, gates), requests["features"], requests["decision_type"]
-        tower_logits, hub_logits = (MlpRuntime(model).compute_logits(features) for model in (self.tower, self.hub))
+        tower_logits, codec = MlpRuntime(self.tower).compute_logits(features), RowCodec(gates, feature_count)
         self.tower_probabilities: Floats = gate.evaluate_tower(tower_logits, decision_types, features)[0]
-        self.hub_probabilities: Floats = gate.compute_hub_probabilities(hub_logits, decision_types)
-        rounded_features = RowCodec(gates, feature_count).round_features(decision_types, features)
-        self.compact_hub_probabilities: Floats = gate.compute_hub_probabilities(
-            MlpRuntime(self.hub).compute_logits(rounded_features), decision_types
+        arguments = self.hub.spec, MlpRuntime(self.hub).compute_logits, gate, codec, decision_types, features
+        levels = [*range(len(codec.levels)), EXACT_LEVEL]
+        self.hub_probabilities = np.array(
+            [compute_hub_answers(*arguments, np.full(len(features), item)) for item in levels]
         )
+        """By level and row."""
 
 
 create_generation = cache(VirtualGeneration)

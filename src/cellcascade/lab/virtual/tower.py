@@ -20,7 +20,7 @@ from cellcascade.tower.api.service import DecisionService
 class VirtualTower(VirtualNode):
     def __init__(self, node_id: str, scenario: Scenario, network: VirtualNetwork) -> None:
         super().__init__(node_id, scenario, network, scenario.quotas.tower_cores)
-        self.client = VirtualClient(scenario.load.feature_count)
+        self.client = VirtualClient(scenario.load.feature_count, scenario.load.class_count)
         self.account = EscalationAccount()
         self.sync = SyncTraffic([machine.id for machine in network.links.fleet.get_hub(node_id).machines], self.random)
         self._generation = 1
@@ -46,7 +46,8 @@ class VirtualTower(VirtualNode):
         self.main_process.spawn_task(self._activate_generation())
 
     async def _activate_generation(self) -> None:
-        generation = create_generation(self._generation, self.scenario.load.feature_count)
+        load = self.scenario.load
+        generation = create_generation(self._generation, load.feature_count, load.class_count)
         (await self.service.prepare_generation(generation.manifest, generation.tower))()
 
     def _connect_client(self) -> None:

@@ -21,7 +21,7 @@ def encode_short_answers(probabilities: Floats) -> bytes:
     values = np.take_along_axis(probabilities, indices, 1)
     entries = np.empty((len(values), SHORT_ANSWER_CLASS_COUNT), _ENTRY_DTYPE)
     entries["index"] = indices[:, :-1]
-    entries["excess"] = np.fmin((values[:, :-1] - values[:, -1:]) * _EXCESS_SCALE, _FAILED_EXCESS)
+    entries["excess"] = np.fmin((values[:, :-1] - values[:, -1:]) * _EXCESS_SCALE, _FAILED_EXCESS)  # Rounds down.
     return entries.tobytes()
 
 

@@ -24,9 +24,9 @@ MAX_CHANGED_ACTION_SHARE = 0.02
 LIMITS_TEXT = f"the limits are {MAX_CHANGED_ACTION_SHARE:.0%} and {MAX_LOSS_INCREASE:.1%}"
 
 _BIT_COUNTS = (6, 8, 9, 10, 12, 16)
-_COARSE_BIT_SHARES = (6 / 8, 5 / 8, 4 / 8, 3 / 8, 2 / 8)
+COARSE_BIT_SHARES = (6 / 8, 5 / 8, 4 / 8, 3 / 8, 2 / 8)
 """The size of each coarse level, as a share of the compact row."""
-_MIN_COARSE_EXCHANGE_BYTES = 64
+MIN_COARSE_EXCHANGE_BYTES = 64
 """With a smaller compact row and answer, headers take most of a full link, and coarse levels would gain little."""
 _MAX_FALLBACK_LOSS_SHARE = 0.5
 """A coarse level may lose this share of what the tower's own answer loses against the hub's."""
@@ -177,7 +177,10 @@ def _fit_coarse_encoding(
     """
     types, features = reference.rows.decision_types, reference.rows.features
     compact = RowCodec(pair.gates, column_count := features.shape[1])
-    if compact.compact_row_bytes + 4 * max(head.class_count for head in pair.hub.spec.heads) < _MIN_COARSE_EXCHANGE_BYTES:
+    if (
+        compact.compact_row_bytes + 4 * max(head.class_count for head in pair.hub.spec.heads)
+        < MIN_COARSE_EXCHANGE_BYTES
+    ):
         return None
 
     def create_codec(priorities: NDArray[np.uint8], threshold: int) -> RowCodec:
@@ -192,7 +195,7 @@ def _fit_coarse_encoding(
     mean_bits = {item: compute_bit_counts(priorities, item, compact.bit_count).mean() for item in candidates}
     fallback_loss = reference.compare_logits(compute_all_logits(pair.tower, features))
     shares: dict[int, float] = {}
-    for bit_share in _COARSE_BIT_SHARES:
+    for bit_share in COARSE_BIT_SHARES:
         max_bits = max(bit_share * compact.bit_count, mean_bits[candidates[-1]])
         threshold = next(item for item in candidates if mean_bits[item] <= max_bits)
         codec = create_codec(priorities, threshold)

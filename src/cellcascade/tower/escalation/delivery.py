@@ -101,7 +101,8 @@ class Delivery:
                 self._metrics["overflow_rows_total"] += sum(row.is_overflow for row in rows)
             if batch.flags:
                 self._metrics["reduced_precision_total"] += len(rows)
-                self._metrics["coarse_rows_total"] += len(rows) if level else 0
+            if level:
+                self._metrics["coarse_rows_total"] += len(rows)
             row, remote_s = rows[0], exchange.arrival_s - exchange.sent_s
             local_times_s = row.read_s - row.issued_s, now_s - row.read_s - remote_s
             self._account.record_times(*local_times_s, remote_s - exchange.hold_s, exchange.hold_s, len(rows))

@@ -1,4 +1,5 @@
 import os
+import math
 import sys
 
 import pytest
@@ -19,6 +20,18 @@ def close_virtual_fleets():
     open_fleets = getattr(sys.modules.get("tests.link.virtual_link"), "open_fleets", [])
     while open_fleets:
         open_fleets.pop().close()
+
+
+@pytest.fixture
+def coarse_rows():
+    """Gives the virtual generations of wide rows their coarse levels."""
+
+
+@pytest.fixture(autouse=True)
+def fix_virtual_row_sizes(request, monkeypatch):
+    """Many tests fill a virtual link with wide rows, which therefore must not shrink."""
+    if "cellcascade.lab.virtual.models" in sys.modules and "coarse_rows" not in request.fixturenames:
+        monkeypatch.setattr("cellcascade.lab.virtual.models.MIN_COARSE_EXCHANGE_BYTES", math.inf)
 
 
 @pytest.fixture

@@ -140,7 +140,7 @@ def test_stalls_of_the_tower_are_not_mistaken_for_a_full_link(rows_per_s):
 
 
 @pytest.mark.parametrize(("feature_count", "class_count"), [(256, 4), (32, 64), (256, 64)])
-def test_rows_become_coarse_instead_of_falling_back_and_only_then(feature_count, class_count):
+def test_rows_become_coarse_instead_of_falling_back_and_only_then(coarse_rows, feature_count, class_count):
     link = VirtualLink(feature_count, class_count=class_count, round_trip_ms=20)
     link.apply_load(100, 1)
     assert link.context.metrics["coarse_rows_total"] == 0

@@ -29,11 +29,10 @@ def draw_requests(feature_count: int) -> Records:
 
 
 class VirtualGeneration:
-    def __init__(self, number: int, feature_count: int, class_count: int) -> None:
+    def __init__(self, number: int, feature_count: int, class_count: int, is_wide: bool) -> None:
         heads, requests = RadioSimulator(class_count=class_count).heads, draw_requests(feature_count)
         encoding = fit_row_encoding(requests["features"], _COMPACT_FEATURE_BITS)
         thresholds = tuple(-round(share * _COMPACT_FEATURE_BITS * PRIORITY_PER_BIT) for share in COARSE_BIT_SHARES)
-        is_wide = 1 + feature_count + 4 * class_count >= MIN_COARSE_EXCHANGE_BYTES
         coarse = CoarseEncoding(bytes(feature_count), thresholds, ()) if is_wide else None
         gates = tuple(Gate(head.decision_type, 1.0, 1.0, 1.0, encoding, coarse_encoding=coarse) for head in heads)
         self.tower: Model = create_mlp((feature_count, 4), heads, 2 * number)
@@ -60,4 +59,9 @@ class VirtualGeneration:
         """By level and row."""
 
 
-create_generation = cache(VirtualGeneration)
+_create_cached_generation = cache(VirtualGeneration)
+
+
+def create_generation(number: int, feature_count: int, class_count: int) -> VirtualGeneration:
+    is_wide = 1 + feature_count + 4 * class_count >= MIN_COARSE_EXCHANGE_BYTES
+    return _create_cached_generation(number, feature_count, class_count, is_wide)

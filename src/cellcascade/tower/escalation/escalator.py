@@ -152,12 +152,15 @@ class Escalator:
         return [BatchPacker(self.scheduler, model, is_compact=False), *packers]
 
     def _select_reduced_packer(self, packers: list[BatchPacker], now_s: float) -> BatchPacker:
-        """Return the most precise of the compact and coarse `packers` with which the link carries the demand."""
+        """Return the most precise of the compact and coarse `packers` that suits both the demand and the backlog."""
         if len(packers) > 2:
             rows_per_s = self._utilization.estimate_rows_per_s(len(self.rows), now_s)
+            link = self.scheduler.model
+            max_bytes = link.uplink_bytes_per_s * (self.schedule.slack_s / 2 - max(link.uplink_idle_s - now_s, 0))
             for packer in packers[1:-1]:
                 wire_rates = packer.compute_wire_rates(rows_per_s, self.schedule.send_interval_s)
-                if self._utilization.compute_duration_s(*wire_rates) <= MAX_FIRST_UTILIZATION:
+                is_sustainable = self._utilization.compute_duration_s(*wire_rates) <= MAX_FIRST_UTILIZATION
+                if is_sustainable and packer.compute_wire_bytes(len(self.rows))[0] <= max_bytes:
                     return packer
         return packers[-1]
 

@@ -121,7 +121,9 @@ class CoarseEncoding(msgspec.Struct, frozen=True, array_like=True):
 
     priorities: bytes
     """For each column, the logarithm of its effect on the hub's answers. A level gives more bits to a higher one."""
-    thresholds: Annotated[tuple[Annotated[int, msgspec.Meta(ge=-255, le=255)], ...], msgspec.Meta(max_length=7)]
+    thresholds: Annotated[
+        tuple[Annotated[int, msgspec.Meta(ge=-255, le=255)], ...], msgspec.Meta(min_length=1, max_length=7)
+    ]
     """For each level, the priority at which a column would get no bit."""
     changed_action_shares: tuple[float, ...]
     """For each level, as measured at calibration."""

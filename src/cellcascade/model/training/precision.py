@@ -30,7 +30,7 @@ MIN_COARSE_EXCHANGE_BYTES = 64
 """With a smaller compact row and answer, headers take most of a full link, and coarse levels would gain little."""
 _MAX_FALLBACK_LOSS_SHARE = 0.5
 """A coarse level may lose this share of what the tower's own answer loses against the hub's."""
-_SENSITIVITY_ROW_COUNT, _SENSITIVITY_BATCH_ROWS = 4096, 256
+_SENSITIVITY_ROW_COUNT, _SENSITIVITY_BATCH_ROWS, _MAX_SAMPLES_PER_COLUMN = 4096, 256, 24
 _MIN_ROWS = 100
 _MAX_ROWS = 20_000
 _MAX_COMPARED_ROWS = 1000
@@ -85,7 +85,8 @@ class ReferenceAnswers:
     def measure_sensitivities(self, runtime: Runtime, other_features: Floats) -> NDArray[np.float64]:
         """Return for each column the mean squared change of the answers if it has the value of `other_features`."""
         column_count = other_features.shape[1]
-        columns = np.arange(max(_SENSITIVITY_ROW_COUNT, column_count)) % column_count
+        sample_count = min(max(_SENSITIVITY_ROW_COUNT // column_count, 2), _MAX_SAMPLES_PER_COLUMN)
+        columns = np.arange(sample_count * column_count) % column_count
         row_indices, changes = np.random.default_rng(0).integers(len(self.rows), size=len(columns)), []
         for start in range(0, len(columns), _SENSITIVITY_BATCH_ROWS):
             indices, changed = (values[start : start + _SENSITIVITY_BATCH_ROWS] for values in (row_indices, columns))
@@ -154,30 +155,37 @@ def fit_row_encodings(pair: ModelPair, rows: LabelledRows) -> tuple[Gate, ...]:
             for gate in pair.gates
         )
 
-    runtime = load_runtime(pair.hub, for_hub=True)
+    runtime, previous = load_runtime(pair.hub, for_hub=True), pair.gates[0].coarse_encoding
     rows = select_rows(rows, np.isin(rows.decision_types, [gate.decision_type for gate in features]))
     reference = ReferenceAnswers(pair, rows, runtime, for_hub=True)
     for bit_count in _BIT_COUNTS:
         codec = RowCodec(gates := replace_encodings(bit_count), pair.hub.spec.feature_count)
         rounded = codec.round_features(reference.rows.decision_types, reference.rows.features)
-        # Fewer than 8 bits cost CPU time, and must not pass through sampling error.
-        if reference.compare_logits(runtime.compute_logits(rounded)).limit_ratio <= (1 if bit_count >= 8 else 0.5):
+        loss = reference.compare_logits(runtime.compute_logits(rounded))
+        # Fewer than 8 bits cost CPU time, and must not pass through sampling error. Labels can show a higher loss.
+        if loss.limit_ratio <= (1 if bit_count >= 8 else 0.5) and loss.loss_increase <= MAX_LOSS_INCREASE / 2:
             is_integer = np.any([(values == np.rint(values)).all(axis=0) for values in features.values()], axis=0)
-            coarse = _fit_coarse_encoding(ModelPair(pair.tower, pair.hub, gates), reference, runtime, is_integer)
+            pair = ModelPair(pair.tower, pair.hub, gates)
+            coarse = _fit_coarse_encoding(pair, previous, reference, runtime, is_integer)
             return _attach_coarse_encoding(gates, coarse)
     return replace_encodings(None)
 
 
 def _fit_coarse_encoding(
-    pair: ModelPair, reference: ReferenceAnswers, runtime: Runtime, is_integer: NDArray[np.bool_]
+    pair: ModelPair,
+    previous: CoarseEncoding | None,
+    reference: ReferenceAnswers,
+    runtime: Runtime,
+    is_integer: NDArray[np.bool_],
 ) -> CoarseEncoding | None:
     """Return the levels whose answers are much nearer to the exact ones than a fallback is.
 
     Each doubling of a column's effect gets it one more bit, which minimizes the squared error of the answers.
+    That takes many calls of the hub model, so the `previous` encoding stays while its coarsest level passes.
     """
     types, features = reference.rows.decision_types, reference.rows.features
     compact = RowCodec(pair.gates, column_count := features.shape[1])
-    if (
+    if not all(gate.row_encoding for gate in pair.gates) or (
         compact.compact_row_bytes + 4 * max(head.class_count for head in pair.hub.spec.heads)
         < MIN_COARSE_EXCHANGE_BYTES
     ):
@@ -185,24 +193,33 @@ def _fit_coarse_encoding(
 
     def create_codec(priorities: NDArray[np.uint8], threshold: int) -> RowCodec:
         encoding = CoarseEncoding(priorities.tobytes(), (threshold,), ())
-        return RowCodec(_attach_coarse_encoding(pair.gates, encoding), column_count).levels[-1]
+        return RowCodec(_attach_coarse_encoding(pair.gates, encoding), column_count, level=1)
 
+    fallback_loss = np.array(reference.compare_logits(compute_all_logits(pair.tower, features)))
+
+    def measure_changed_share(codec: RowCodec) -> float | None:
+        """Return None for a level that loses too much."""
+        loss = reference.compare_logits(runtime.compute_logits(codec.round_features(types, features)), codec)
+        is_useful = loss.limit_ratio <= 1 or np.less(loss, _MAX_FALLBACK_LOSS_SHARE * fallback_loss).all()
+        return round(loss.changed_action_share, 4) if is_useful else None
+
+    if previous and [item == EXACT_PRIORITY for item in previous.priorities] == is_integer.tolist():
+        coarsest = create_codec(np.frombuffer(previous.priorities, np.uint8), previous.thresholds[-1])
+        if measure_changed_share(coarsest) is not None:
+            return previous
     uniform = create_codec(np.where(is_integer, EXACT_PRIORITY, 3 * PRIORITY_PER_BIT).astype(np.uint8), 0)
     sensitivities = reference.measure_sensitivities(runtime, uniform.round_features(types, features))
     relative_bits = np.log2(np.maximum(sensitivities / (sensitivities.max() or 1), 2.0**-32)) / 2
     priorities = np.where(is_integer, EXACT_PRIORITY, PRIORITY_PER_BIT * (relative_bits + 16)).astype(np.uint8)
     candidates = range(-16 * PRIORITY_PER_BIT, 16 * PRIORITY_PER_BIT)
     mean_bits = {item: compute_bit_counts(priorities, item, compact.bit_count).mean() for item in candidates}
-    fallback_loss = reference.compare_logits(compute_all_logits(pair.tower, features))
     shares: dict[int, float] = {}
     for bit_share in COARSE_BIT_SHARES:
         max_bits = max(bit_share * compact.bit_count, mean_bits[candidates[-1]])
         threshold = next(item for item in candidates if mean_bits[item] <= max_bits)
-        codec = create_codec(priorities, threshold)
-        loss = reference.compare_logits(runtime.compute_logits(codec.round_features(types, features)), codec)
-        if not (loss.limit_ratio <= 1 or np.less(loss, _MAX_FALLBACK_LOSS_SHARE * np.array(fallback_loss)).all()):
+        if (share := measure_changed_share(create_codec(priorities, threshold))) is None:
             break
-        shares[threshold] = round(loss.changed_action_share, 4)
+        shares[threshold] = share
     return CoarseEncoding(priorities.tobytes(), tuple(shares), tuple(shares.values())) if shares else None
 
 

@@ -6,9 +6,11 @@ from cellcascade.model import hardware
 from cellcascade.model.format.files import read_model_pair, write_model_pair
 from cellcascade.model.format.tensors import replace_tensors
 from cellcascade.model.hardware import Requirement, select_hardware
+from cellcascade.model.litert.runtime import LiteRtRuntime
 from cellcascade.model.publication import prepare_model_pair
 from cellcascade.model.serving.cost import ModelCost
 from cellcascade.model.serving.mlp import create_mlp
+from cellcascade.model.serving.runtime import load_runtime
 from cellcascade.model.spec import ModelPair
 from tests.model.synthetic import HEADS
 
@@ -55,6 +57,7 @@ def test_selection_follows_the_cost_and_keeps_the_weights_trainable(tmp_path, mo
     assert model.spec.tensors == (pair.hub if for_hub else pair.tower).spec.tensors
     assert all(tensor.trainable for tensor in model.spec.tensors)
     assert any("of the actions" in note for note in notes) == (expected[1] != "float32")
+    assert isinstance(load_runtime(model), LiteRtRuntime) == ("LiteRT serves it" in notes) == (expected[1] == "int8")
 
 
 def test_inaccurate_quantization_is_not_used(tmp_path, monkeypatch):

@@ -10,6 +10,7 @@ from cellcascade.model.onnx.float16_emulation import emulate_float16
 from cellcascade.model.onnx.quantization import find_quantizable_layers
 from cellcascade.model.onnx.session import OnnxRuntime
 from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost, measure_cost, rotate_cpus
+from cellcascade.model.serving.int8_runtime import select_int8_runtime
 from cellcascade.model.serving.runtime import Runtime, RuntimeOptions, build_graph, load_runtime
 from cellcascade.model.spec import Device, LabelledRows, Model, ModelPair, Precision
 from cellcascade.model.training.pair import draw_probe_features
@@ -111,13 +112,15 @@ class _Selector:
                     "int8 applies only to large Gemm and MatMul layers after the first; the model has none"
                 )
             return exact
-        quantized = measure_model(replace_spec(model, precision="int8"), self._for_hub)
+        features = self._rows.features if self._rows else draw_probe_features(self._pair, _SYNTHETIC_ROW_COUNT)
+        model, runtime_note = select_int8_runtime(model, features)
+        quantized = measure_model(model, self._for_hub)
         if precision is None and exact.cost.row_s < _MIN_QUANTIZATION_SPEEDUP * quantized.cost.row_s:
             return exact
         weight_count = sum(tensors[name].size for name in weight_names)
         description = f"int8 in {len(weight_names)} layers with {weight_count:,} weights"
         is_accurate = self._check_accuracy(quantized.model, description, exact.notes)
-        return quantized._replace(notes=exact.notes) if is_accurate else exact
+        return quantized._replace(notes=[*exact.notes, runtime_note]) if is_accurate else exact
 
     def select_gpu(self, cpu: Selection) -> Selection:
         exact = replace_spec(self._model, device="gpu")

@@ -11,6 +11,9 @@ from numpy.typing import NDArray
 from cellcascade.background.shared_memory import share_arrays
 from cellcascade.errors import InputError
 from cellcascade.model.format.tensors import replace_spec
+from cellcascade.model.litert.conversion import convert_graph
+from cellcascade.model.litert.marker import is_served_by_litert
+from cellcascade.model.litert.runtime import LiteRtRuntime, release_pages
 from cellcascade.model.onnx.graph import parse_graph
 from cellcascade.model.onnx.legacy_tables import find_legacy_tables
 from cellcascade.model.onnx.mlp_graph import build_mlp_graph
@@ -46,10 +49,17 @@ def load_runtime(model: Model, for_hub: bool = False, options: RuntimeOptions = 
     """Return the runtime with which a tower, or a hub if `for_hub` is set, serves `model`."""
     if model.spec.device == "gpu" and options.gpu_device:
         return _load_gpu_runtime(model, options.gpu_device)
+    if model.litert_file is not None:
+        return LiteRtRuntime(model.spec, model.litert_file, options.thread_count)
     is_quantized = needs_quantization(model)
     if model.spec.kind == "mlp" and not (is_quantized or for_hub or find_legacy_tables(model)):
         return MlpRuntime(model)
     graph, tensors = build_graph(model, for_large_batches=for_hub)
+    if is_quantized and is_served_by_litert(graph):
+        data, matrix_offset = convert_graph(model.spec, graph, tensors)
+        runtime = LiteRtRuntime(model.spec, data, options.thread_count)
+        release_pages(data[matrix_offset:])
+        return runtime
     if is_quantized:
         graph, tensors = quantize_graph(graph, tensors)
     return OnnxRuntime(model.spec, graph, tensors, options.thread_count)
@@ -63,8 +73,11 @@ def needs_quantization(model: Model) -> bool:
 
 def quantize_model(model: Model) -> Model:
     """Do the quantization of `load_runtime` in advance, for a tower. The result is valid only for `load_runtime`."""
-    graph, tensors = quantize_graph(*build_graph(model))
+    graph, tensors = build_graph(model)
     model = replace_spec(model, kind="onnx", precision="float32", tensors=())
+    if is_served_by_litert(graph):
+        return Model(model.spec, {}, schema=model.schema, litert_file=convert_graph(model.spec, graph, tensors).data)
+    graph, tensors = quantize_graph(graph, tensors)
     return dataclasses.replace(model, graph=graph.SerializeToString(), tensors=share_arrays(tensors))
 
 

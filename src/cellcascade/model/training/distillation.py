@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
+from cellcascade.model.litert.marker import set_litert_marker
 from cellcascade.model.serving.fallback import FallbackHead, FallbackModel, HeadRuntime, scale_inputs
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.mlp import create_mlp, list_layers
@@ -49,7 +50,7 @@ def attach_fallback_models(pair: ModelPair, rows: LabelledRows) -> ModelPair:
 
 
 def _compute_teacher_hash(tower: Model, gate: Gate) -> bytes:
-    spec = tower.spec
+    spec = set_litert_marker(tower, is_set=False).spec  # `publish` selects the runtime after the distillation.
     fields = [tensor.blob for tensor in spec.tensors], spec.graph, spec.heads, gate.tower_temperature
     return hashlib.sha256(msgspec.msgpack.encode((fields, gate.decision_type))).digest()[:8]
 

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from cellcascade.lab.scenario.plan import load_plan
 from cellcascade.lab.workload.models import load_pair
+from cellcascade.model.litert.marker import set_litert_marker
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.runtime import RuntimeOptions, load_runtime
 from cellcascade.model.spec import Floats
@@ -44,6 +45,7 @@ class Reference(NamedTuple):
     features: Floats
     decision_types: NDArray[np.uint8]
     logits: Floats
+    """Of the peers, whose runtime may round differently."""
     probabilities: Floats
 
 
@@ -54,9 +56,10 @@ def write_reference(plan_directory: Path) -> None:
     logits, probabilities, options = [], [], RuntimeOptions(len(os.sched_getaffinity(0)))
     for stored in (plan.first_pair, *plan.published_pairs.values()):
         pair = load_pair(plan_directory, stored)
-        logits.append(load_runtime(pair.hub, options=options).compute_logits(features))
+        logits.append(load_runtime(set_litert_marker(pair.hub, is_set=False), options=options).compute_logits(features))
+        own_logits = load_runtime(pair.hub, options=options).compute_logits(features)
         gate = ConfidenceGate(pair.hub.spec.heads, pair.gates)
-        probabilities.append(gate.compute_hub_probabilities(logits[-1], decision_types))
+        probabilities.append(gate.compute_hub_probabilities(own_logits, decision_types))
     np.savez(plan_directory / "reference.npz", features, decision_types, logits, probabilities)
 
 
@@ -65,11 +68,11 @@ def read_reference(plan_directory: Path) -> Reference:
 
 
 class PeerModel:
-    """The hub model in the runtime that hub workers use. A peer returns raw logits, which spares it the softmax."""
+    """The hub model in ONNX Runtime or on the GPU. A peer returns raw logits, which spares it the softmax."""
 
     def __init__(self, plan_directory: Path) -> None:
         plan = load_plan(plan_directory)
-        model = load_pair(plan_directory, plan.first_pair).hub
+        model = set_litert_marker(load_pair(plan_directory, plan.first_pair).hub, is_set=False)
         self._spec = model.spec
         self._runtime = load_runtime(model, True, RuntimeOptions(gpu_device=plan.fleet.workers.gpu_device))
 

@@ -98,8 +98,6 @@ class Model:
     graph: bytes | None = None
     schema: Schema | None = None
     """The declared schema, which is the same in both models of a pair."""
-    litert_file: NDArray[np.uint8] | None = None
-    """Replaces the graph and the tensors in a result of `quantize_model`."""
 
     def resolve_schema(self, row_feature_count: int) -> Schema:
         """Return the declared schema, or else the implicit one of rows with `row_feature_count` columns."""

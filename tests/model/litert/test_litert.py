@@ -8,6 +8,7 @@ import pytest
 
 from cellcascade.errors import InputError
 from cellcascade.lab.workload.dense_model import create_dense_model
+from cellcascade.model.format.files import read_model_pair
 from cellcascade.model.format.tensors import build_model, replace_spec, replace_tensors
 from cellcascade.model.litert import conversion, marker
 from cellcascade.model.litert.conversion import convert_graph
@@ -67,6 +68,8 @@ def dense_model():
         "y = Gemm<transB=1>(x, w, half)",
         "a = MatMul(x, w) b = Identity(v) c = Add(b, a) d = Cast<to=1>(c) y = Identity(d)",
         "a = Sub(v, x) b = Mul(a, x) c = Sub(b, u) y = Div(c, positive)",
+        "a = Flatten(x) shape = Constant<value_ints=[-1, 6]>() b = Reshape(a, shape) y = Relu(b)",
+        "i = Constant<value_ints=[2, 3, 4]>() a = Gather<axis=1>(x, i) y = Concat<axis=1>(a, a)",
         "y = LayerNormalization(x, v)",
         "y = LayerNormalization<epsilon=0.5, axis=1>(x, v, positive)",
         "y = BatchNormalization<epsilon=0.5>(x, v, v, positive, positive)",
@@ -91,6 +94,7 @@ def test_operator_matches_onnx_runtime(nodes):
         ("y = Log(x)", "Log"),
         ("a = Relu(x) b = Add(a, zero) y = Log(b)", "Log"),
         ("y = Sqrt(x)", "Sqrt"),
+        ("i = Constant<value_ints=[0, 2, 1, 3, 4, 5]>() y = Gather<axis=1>(x, i)", "Gather"),
         ("y = Div(v, x)", "Div"),
         ("y = Div(x, zero)", "Div"),
         ("y = Add(x, mask)", "Add"),
@@ -177,3 +181,17 @@ print(LiteRtRuntime(spec, data).compute_logits(numpy.ones((2, 6), "f4")).sum())
 """
     result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
     assert (result.returncode, result.stdout, result.stderr) == (0, "12.0\n", "")
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("opset_version", [17, 20])
+def test_pytorch_export_is_served_by_litert_with_its_adapter(tmp_path, opset_version):
+    torch = pytest.importorskip("torch")
+    torch.manual_seed(0)
+    nn, path = torch.nn, tmp_path / "model.onnx"
+    layers = [nn.Linear(6, 260), nn.BatchNorm1d(260), nn.SiLU(), nn.Dropout(), nn.LayerNorm(260), nn.Linear(260, 260)]
+    network = nn.Sequential(*layers, nn.GELU(), nn.Linear(260, 6), nn.Softmax(1)).eval()
+    names = {"input_names": ["x"], "output_names": ["handoff"], "dynamic_axes": {"x": [0]}}
+    torch.onnx.export(network, (torch.zeros(2, 6),), path, opset_version=opset_version, dynamo=False, **names)
+    for loaded in read_model_pair([str(path)], [str(path)]):
+        assert select_int8_runtime(loaded.model, ROWS)[1] == "LiteRT serves it"

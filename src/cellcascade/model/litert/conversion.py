@@ -128,11 +128,15 @@ class _Converter:
                 return self._add_affine(add(Operator.SUB, x, mean), scale / deviation, offset)
             case "Cast" if attributes["to"] == TensorProto.FLOAT:
                 return x
+            case "Flatten" if is_last_axis:
+                return x
+            case "Reshape" if others[0].tolist() == [-1, x.width]:
+                return x
             case "Slice" if [np.asarray(item).tolist() for item in others[2:]] in _COLUMN_AXES_AND_STEPS:
                 start, stop, _ = slice(others[0].item(), others[1].item()).indices(x.width)
-                extent = np.array([[0, start], [-1, stop - start]], np.int32)
-                if stop > start:
-                    return add(Operator.SLICE, x, *extent, width=stop - start)
+                return self._add_columns(x, np.arange(start, stop))
+            case "Gather" if attributes.get("axis") in (1, -1):
+                return self._add_columns(x, others[0])
         raise ValueError("the operator or one of its attributes is not supported")
 
     def _add_layer(
@@ -152,6 +156,14 @@ class _Converter:
         return self.builder.add_operator(
             Operator.FULLY_CONNECTED, x, matrix, bias, width=width, asymmetric_quantize_inputs=np.True_
         )
+
+    def _add_columns(self, x: Variable, indices: NDArray[Any]) -> Variable:
+        if not (indices.ndim == 1 and indices.size and 0 <= indices[0] <= x.width - indices.size):
+            raise ValueError(f"expected a vector of column indices below {x.width}")
+        if (np.diff(indices) != 1).any():
+            raise ValueError("its columns are not consecutive")
+        extent = np.array([[0, indices[0]], [-1, indices.size]], np.int32)
+        return self.builder.add_operator(Operator.SLICE, x, *extent, width=indices.size)
 
     def _add_normalization(self, x: Variable, epsilon: float) -> Variable:
         add, axis = self.builder.add_operator, np.ones(1, np.int32)

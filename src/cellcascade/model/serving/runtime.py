@@ -23,6 +23,7 @@ from cellcascade.model.serving.mlp import MlpRuntime, list_layers
 from cellcascade.model.spec import Floats, Model
 
 _EVALUATION_BATCH_ROWS = 1024
+_LITERT_FILE_NAME = "litert"
 _MIN_QUANTIZED_WEIGHT_COUNT = 1 << 19
 
 
@@ -49,8 +50,8 @@ def load_runtime(model: Model, for_hub: bool = False, options: RuntimeOptions = 
     """Return the runtime with which a tower, or a hub if `for_hub` is set, serves `model`."""
     if model.spec.device == "gpu" and options.gpu_device:
         return _load_gpu_runtime(model, options.gpu_device)
-    if model.litert_file is not None:
-        return LiteRtRuntime(model.spec, model.litert_file, options.thread_count)
+    if model.spec.kind == "onnx" and model.graph is None:  # Only `quantize_model` returns such a model.
+        return LiteRtRuntime(model.spec, model.tensors[_LITERT_FILE_NAME], options.thread_count)
     is_quantized = needs_quantization(model)
     if model.spec.kind == "mlp" and not (is_quantized or for_hub or find_legacy_tables(model)):
         return MlpRuntime(model)
@@ -76,7 +77,9 @@ def quantize_model(model: Model) -> Model:
     graph, tensors = build_graph(model)
     model = replace_spec(model, kind="onnx", precision="float32", tensors=())
     if is_served_by_litert(graph):
-        return Model(model.spec, {}, schema=model.schema, litert_file=convert_graph(model.spec, graph, tensors).data)
+        return Model(
+            model.spec, {_LITERT_FILE_NAME: convert_graph(model.spec, graph, tensors).data}, None, model.schema
+        )
     graph, tensors = quantize_graph(graph, tensors)
     return dataclasses.replace(model, graph=graph.SerializeToString(), tensors=share_arrays(tensors))
 

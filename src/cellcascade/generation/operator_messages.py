@@ -6,11 +6,11 @@ import msgspec
 
 from cellcascade.config.fleet import Role
 from cellcascade.delta.records import DeltaId, ReceiptEntry, RefusalReason
-from cellcascade.generation.history import ReleaseRecord, TrialProgress
-from cellcascade.generation.manifest import Manifest, Release
+from cellcascade.generation.history import RefusedImport, ReleaseRecord, RolloutProgress, TrialProgress
+from cellcascade.generation.manifest import Manifest, Release, compute_content_hash
 from cellcascade.generation.messages import BlobChunk, BlobRequest
 from cellcascade.generation.provenance import Label, PartSource
-from cellcascade.link.rpc import Empty, Method
+from cellcascade.link.rpc import Empty, Method, OperatorRole
 from cellcascade.model.spec import DecisionType, Gate
 from cellcascade.storage.blob_ref import BlobRef, Sha256
 
@@ -18,6 +18,7 @@ RequestId = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
 """Chosen by the caller. A repeated request with the same ID returns the generation that the first one committed."""
 GenerationNumber = Annotated[int, msgspec.Meta(ge=1)]
 MAX_LISTED_GENERATIONS = 256
+UPGRADE_INCOMPLETE = "--canary, --hold and --shadow need an upgraded fleet; upgrade the nodes that run release 0.4.3"
 
 
 class CoreStatus(msgspec.Struct, frozen=True):
@@ -33,6 +34,9 @@ class CoreStatus(msgspec.Struct, frozen=True):
     """Newest first."""
     trial: TrialProgress | None = None
     validation_rows: BlobRef | None = None
+    refused_imports: tuple[RefusedImport, ...] = ()
+    """Newest first."""
+    rollout: RolloutProgress | None = None
 
 
 class GenerationQuery(msgspec.Struct, frozen=True):
@@ -55,6 +59,13 @@ class GenerationList(msgspec.Struct, frozen=True):
     """Newest first."""
 
 
+class RolloutPlan(msgspec.Struct, frozen=True):
+    selector: str
+    """The towers of the first wave or of the shadow run. If it is empty, the core chooses them like canaries."""
+    is_held: bool = False
+    is_shadow: bool = False
+
+
 class PublishRequest(msgspec.Struct, frozen=True):
     request_id: RequestId
     tower_spec: BlobRef
@@ -69,6 +80,14 @@ class PublishRequest(msgspec.Struct, frozen=True):
     label: Label = ""
     sources: Annotated[tuple[PartSource, ...], msgspec.Meta(max_length=64)] = ()
     """The core refuses the pair if an import or a rollback has replaced one of these parts."""
+    plan: RolloutPlan | None = None
+    promoted_shadow: int = 0
+    """The generation whose shadow run this import ends, because it has the same models."""
+
+    @property
+    def content_hash(self) -> str:
+        """The generation's hash differs from this if the core completes the gates."""
+        return compute_content_hash(self.tower_spec, self.hub_spec, self.gates)
 
 
 RowSource = Literal["recent", "trusted", "calibration", "synthetic"]
@@ -89,6 +108,20 @@ class PublishProgress(msgspec.Struct, frozen=True):
     missing: list[BlobRef] = []
     action_changes: ActionChanges | None = None
     """Set with `generation`, if this site has validated the import and has rows."""
+
+
+class PromoteRequest(msgspec.Struct, frozen=True):
+    request_id: RequestId
+    first_generation: GenerationNumber
+    """Names the rollout, so that a delayed request cannot promote a later import."""
+    selector: str = ""
+    """The towers of the next wave, after which the rollout is held. If it is empty, the rollout completes."""
+    is_held: bool = False
+    """Without `selector`, holds a promoted shadow on the core's choice of canaries."""
+
+
+class EndShadowRequest(msgspec.Struct, frozen=True):
+    request_id: RequestId
 
 
 class RollbackRequest(msgspec.Struct, frozen=True):
@@ -143,16 +176,30 @@ class DeltaReport(msgspec.Struct, frozen=True):
 
 
 _OPERATOR = (Role.OPERATOR,)
-GET_STATUS = Method("operator.status.v2", Empty, CoreStatus, _OPERATOR)
-LIST_GENERATIONS = Method("operator.generations.v2", GenerationQuery, GenerationList, _OPERATOR)
-PUBLISH = Method("operator.publish.v1", PublishRequest, PublishProgress, _OPERATOR)
-ROLL_BACK = Method("operator.rollback.v1", RollbackRequest, RollbackResult, _OPERATOR)
-SET_PAUSED = Method("operator.pause.v1", PauseRequest, Empty, _OPERATOR)
-SET_PINNED = Method("operator.pin.v1", PinRequest, Empty, _OPERATOR)
+GET_STATUS = Method("operator.status.v2", Empty, CoreStatus, _OPERATOR, operator_role=OperatorRole.VIEWER)
+LIST_GENERATIONS = Method(
+    "operator.generations.v2", GenerationQuery, GenerationList, _OPERATOR, operator_role=OperatorRole.VIEWER
+)
+PUBLISH = Method(
+    "operator.publish.v1", PublishRequest, PublishProgress, _OPERATOR, operator_role=OperatorRole.PUBLISHER
+)
+PROMOTE = Method(
+    "operator.promote.v1", PromoteRequest, PublishProgress, _OPERATOR, operator_role=OperatorRole.PUBLISHER
+)
+END_SHADOW = Method("operator.end_shadow.v1", EndShadowRequest, Empty, _OPERATOR, operator_role=OperatorRole.PUBLISHER)
+ROLL_BACK = Method(
+    "operator.rollback.v1", RollbackRequest, RollbackResult, _OPERATOR, operator_role=OperatorRole.PUBLISHER
+)
+SET_PAUSED = Method("operator.pause.v1", PauseRequest, Empty, _OPERATOR, operator_role=OperatorRole.PUBLISHER)
+SET_PINNED = Method("operator.pin.v1", PinRequest, Empty, _OPERATOR, operator_role=OperatorRole.PUBLISHER)
 COMMIT_REVOCATIONS = Method("operator.revoke.v1", RevocationRequest, Empty, _OPERATOR)
 SET_VALIDATION_ROWS = Method("operator.validation.v1", ValidationRowsRequest, PublishProgress, _OPERATOR)
-LOCATE_SAMPLES = Method("operator.samples.v1", Empty, SampleLocation, _OPERATOR)
-READ_ARCHIVED_MANIFEST = Method("operator.archived_manifest.v1", int, Manifest, _OPERATOR)
-READ_ARCHIVED_BLOB = Method("operator.archived_blob.v1", BlobRequest, BlobChunk, _OPERATOR)
+LOCATE_SAMPLES = Method("operator.samples.v1", Empty, SampleLocation, _OPERATOR, operator_role=OperatorRole.VIEWER)
+READ_ARCHIVED_MANIFEST = Method(
+    "operator.archived_manifest.v1", int, Manifest, _OPERATOR, operator_role=OperatorRole.VIEWER
+)
+READ_ARCHIVED_BLOB = Method(
+    "operator.archived_blob.v1", BlobRequest, BlobChunk, _OPERATOR, operator_role=OperatorRole.VIEWER
+)
 """Every site serves these two from its own archive."""
-LOOK_UP_DELTA = Method("operator.delta.v2", DeltaId, DeltaReport, _OPERATOR)
+LOOK_UP_DELTA = Method("operator.delta.v2", DeltaId, DeltaReport, _OPERATOR, operator_role=OperatorRole.VIEWER)

@@ -1,5 +1,5 @@
-import os
 import math
+import os
 import sys
 
 import pytest

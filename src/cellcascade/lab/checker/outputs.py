@@ -128,8 +128,9 @@ def _recompute_generation(history: History, number: int, samples: list[Sample]) 
     escalated = np.flatnonzero(is_escalated)
     tower_only, confidence, _ = gate.evaluate_tower(compute_all_logits(tower, features), types, features)
     expected, actual = tower_only.copy(), np.zeros_like(tower_only)
-    codec = RowCodec(manifest.gates, manifest.feature_count)
     levels = np.array([sample.coarse_level if sample.is_reduced_precision else EXACT_LEVEL for sample in samples])
+    reduced = np.flatnonzero(levels != EXACT_LEVEL)
+    codec = RowCodec(manifest.gates if len(reduced) else (), manifest.feature_count)
 
     def compute_escalated(indices: NDArray[np.intp], row_levels: NDArray[np.intp]) -> Floats:
         compute_logits = partial(compute_all_logits, hub, for_hub=True)
@@ -140,7 +141,7 @@ def _recompute_generation(history: History, number: int, samples: list[Sample]) 
 
     expected[escalated] = compute_escalated(escalated, levels[escalated])
     has_changed_action = np.zeros(len(samples), bool)
-    if len(reduced := np.flatnonzero(levels != EXACT_LEVEL)):
+    if len(reduced):
         exact = compute_escalated(reduced, np.full(len(reduced), EXACT_LEVEL))
         has_changed_action[reduced] = gate.choose_actions(exact, types[reduced]) != actions[reduced]
     if shed := [index for index, sample in enumerate(samples) if sample.is_fallback_model]:

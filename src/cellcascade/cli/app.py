@@ -14,6 +14,7 @@ _COMMANDS = {
     "train": ("Models", "models:train_models"),
     "publish": ("Models", "models:publish_models"),
     "evaluate": ("Models", "evaluation:evaluate_models"),
+    "compare": ("Models", "comparison:compare_generations"),
     "export": ("Models", "models:export_models"),
     "status": ("Operation", "status:show_status"),
     "generations": ("Operation", "releases:list_generations"),

@@ -1,10 +1,11 @@
 """The commands that inspect and control generations, and `delta show`."""
 
 from datetime import UTC, datetime
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from cellcascade.cli.comparison import format_figure
 from cellcascade.cli.options import (
     DEFAULT_FLEET_PATH,
     CredentialsOption,
@@ -13,7 +14,7 @@ from cellcascade.cli.options import (
     call_core,
     print_result,
 )
-from cellcascade.cli.tables import format_fields, format_table
+from cellcascade.cli.tables import format_fields, format_share, format_table
 from cellcascade.delta.records import parse_delta_id
 from cellcascade.generation.history import SCORED_MODELS
 from cellcascade.generation.manifest import Release
@@ -23,7 +24,6 @@ from cellcascade.generation.operator_messages import (
     GenerationQuery,
 )
 from cellcascade.generation.recovery_record import RecoveryRecord
-from cellcascade.model.training.scores import Quality
 
 if TYPE_CHECKING:
     from cellcascade.admin.core_client import CoreClient
@@ -38,7 +38,7 @@ def list_generations(
     credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """List the newest generations, with their verdicts and the quality of their models."""
+    """List the newest generations, with their verdicts, and each against its parent on the same rows."""
 
     rows = call_core(fleet, credentials, lambda client: fetch_generation_rows(client, limit))
     print_result(as_json, rows, _format_generations(rows))
@@ -164,12 +164,13 @@ def _describe_generation(generation: GenerationInfo, release: Release) -> dict[s
         "cause": record and record.cause,
         "verdict": record and record.verdict,
         "reason": record and record.reason,
+        "comparison": record and record.comparison and record.comparison.describe_fields(),
         **{f"{model}_quality": quality for model, quality in qualities.items()},
     }
 
 
-def _format_generations(rows: list[dict[str, object]]) -> str:
-    """Return a table of the generations, a table of their models' quality, and the reason of each bad verdict."""
+def _format_generations(rows: list[dict[str, Any]]) -> str:
+    """Return a table of the generations, a table of their comparisons, and the reason of each bad verdict."""
     columns = ("number", "kind", "stage", "restores", "delta_count", "tower_patch_bytes")
     generations = [
         {name: row[name] for name in columns}
@@ -177,29 +178,29 @@ def _format_generations(rows: list[dict[str, object]]) -> str:
         | {"verdict": row["verdict"], "time": row["time"], "label": row["label"]}
         for row in rows
     ]
-    qualities = [
-        {"number": row["number"], "model": model} | _format_quality(quality)
+    comparisons = [
+        {"number": row["number"], "against": comparison["reference"]} | _format_changes(item)
         for row in rows
-        for model in SCORED_MODELS
-        if isinstance(quality := row[f"{model}_quality"], Quality)
+        if (comparison := row["comparison"])
+        for item in comparison["types"]
     ]
     reasons = [
         f"Generation {row['number']} is {row['verdict']}: {row['reason']}"
         for row in rows
         if row["verdict"] in ("rejected", "unhealthy", "withheld")
     ]
-    sections = format_table(generations), format_table(qualities) if qualities else "", "\n".join(reasons)
+    sections = format_table(generations), format_table(comparisons) if comparisons else "", "\n".join(reasons)
     return "\n\n".join(filter(None, sections))
 
 
-def _format_quality(quality: Quality) -> dict[str, object]:
-    recalls = (
-        f"{name} " + "/".join("-" if value is None else f"{value:.2f}" for value in values)
-        for name, values in quality.recall.items()
-    )
-    return {
-        "row_count": quality.row_count,
-        "log_loss": f"{quality.log_loss:.3f}",
-        "accuracy": f"{quality.accuracy:.3f}",
-        "recall_by_class": ", ".join(recalls),
+def _format_changes(item: dict[str, Any]) -> dict[str, object]:
+    fields = {
+        "type": item["decision_type"],
+        "rows": item["row_count"],
+        "changed": format_share(item["changed_share"], 1),
     }
+    for figure in item["figures"]:
+        before, after = (format_figure(figure, key, has_interval=False) for key in ("reference", "candidate"))
+        fields[figure["name"]] = f"{before} -> {after}"
+        fields[f"{figure['name']} change (95%)"] = f"{format_figure(figure, 'difference')} {figure['verdict']}"
+    return fields

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from cellcascade.generation.comparison import Comparison
 from cellcascade.generation.manifest import GenerationKind
 from cellcascade.model.training.scores import Quality, Scores, summarize_scores
 
@@ -35,6 +36,8 @@ class ReleaseRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The verdict that `rolled_back` has replaced. It returns if a later rollback undoes that one."""
     reason: str = ""
     """The evidence for `verdict`."""
+    comparison: Comparison | None = None
+    """With the parent of a learned generation, or with the generation that an import replaced, at the commit."""
     tower_scores: Scores = ()
     """The tower model's scores on the outcomes that clients reported while towers served it."""
     hub_scores: Scores = ()

@@ -148,7 +148,7 @@ def _join_examples(examples: Sequence[str], total_count: int) -> str:
 
 
 def _describe_record(record: ReleaseRecord) -> dict[str, object]:
-    fields = msgspec.structs.asdict(record)
+    fields = msgspec.structs.asdict(record) | {"comparison": record.comparison and record.comparison.describe_fields()}
     for model, quality in record.summarize_quality().items():
         fields[f"{model}_quality"] = quality
         del fields[f"{model}_scores"]

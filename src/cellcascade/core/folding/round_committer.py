@@ -19,6 +19,7 @@ from cellcascade.core.store.replica import ConflictError, Replica, Successor
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.delta.merge import BatchSum
 from cellcascade.errors import InputError
+from cellcascade.generation.comparison import Comparison
 from cellcascade.generation.manifest import Manifest
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.model.training.scores import merge_scores
@@ -146,6 +147,8 @@ class RoundCommitter:
 
         def release_generation(state: CoreState) -> CoreState:
             number = state.release.head
+            if candidate.parent_comparison:
+                state = state.update_record(number, comparison=Comparison(parent.number, candidate.parent_comparison))
             if rejection:
                 return state.update_record(number, verdict="rejected", reason=rejection)
             if is_served:

@@ -40,7 +40,7 @@ def limit_history(history: tuple[ReleaseRecord, ...], max_detailed_bytes: int) -
 
 
 def _shorten_record(record: ReleaseRecord) -> ReleaseRecord:
-    """Sum the counts of all classes. That keeps the log loss and the accuracy, but not the recall and the cost."""
+    """Sum the counts of all classes. That keeps the log loss and the accuracy, but no recall, cost or comparison."""
     scores = {
         name: tuple(
             replace(
@@ -50,7 +50,7 @@ def _shorten_record(record: ReleaseRecord) -> ReleaseRecord:
         )
         for name in (f"{model}_scores" for model in SCORED_MODELS)
     }
-    return replace(record, reason=record.reason[:MAX_SHORT_REASON_LENGTH], **scores)
+    return replace(record, reason=record.reason[:MAX_SHORT_REASON_LENGTH], comparison=None, **scores)
 
 
 def encode_state(state: CoreState) -> bytes:

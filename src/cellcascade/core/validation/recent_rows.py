@@ -29,6 +29,8 @@ from cellcascade.model.training.anchors import Anchor
 from cellcascade.model.training.row_filter import mark_trainable_rows
 
 UNKNOWN_SENDER = 0
+HOLDOUT_INTERVAL = 4
+"""The hub model never trains on one in this many rows. A tower trains on no row that it sends."""
 _MAX_WEIGHT_TO_MEDIAN = 8
 
 
@@ -114,6 +116,9 @@ class LearningState(msgspec.Struct):
     def get_rows(self, pair: ModelPair) -> WeightedRows:
         """Return the rows that fit `pair`, newest first."""
         return _concatenate_weighted_rows([part for _, part in self._decode_rounds(pair)], pair)
+
+    def count_newest_rows(self) -> int:
+        return len(np.frombuffer(self.rounds[0].weights, "<f4")) if self.rounds else 0
 
     def read_rows_by_age(self, schema: Schema) -> LabelledRows | None:
         """Return the rows of `schema`, oldest round first. The order within a round is random."""

@@ -12,6 +12,8 @@ CommandResult = Literal["started", "succeeded", "refused", "denied"]
 
 _COMMAND_NAMES = {
     operator_messages.PUBLISH.name: "publish",
+    operator_messages.PROMOTE.name: "promote",
+    operator_messages.END_SHADOW.name: "rollback --shadow",
     operator_messages.ROLL_BACK.name: "rollback",
     operator_messages.SET_PAUSED.name: "pause or resume",
     operator_messages.SET_PINNED.name: "pin or unpin",

@@ -84,6 +84,7 @@ class OperatorService:
             self._releaser.get_progress(),
             state.validation_rows,
             refused_imports=state.refused_imports,
+            rollout=self._releaser.get_rollout_progress(state),
         )
 
     async def _read_as_leader(self) -> Snapshot:

@@ -80,6 +80,10 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     def size_bytes(self) -> int:
         return sum(blob.size_bytes for blob in self.list_blobs())
 
+    def list_class_counts(self, decision_types: NDArray[np.uint8]) -> NDArray[np.intp]:
+        counts = {int(head.decision_type): head.class_count for head in self.heads}
+        return np.array([counts[item] for item in decision_types.tolist()], np.intp)
+
     def list_onnx_trainable_names(self) -> list[str]:
         """Return the tensors that learn once the model is an ONNX graph. An MLP's lookup tables do not."""
         names = [tensor.name for tensor in self.tensors if tensor.trainable]
@@ -112,6 +116,19 @@ class RowEncoding(msgspec.Struct, frozen=True, array_like=True):
     grids: bytes
 
 
+class CoarseEncoding(msgspec.Struct, frozen=True, array_like=True):
+    """Levels with fewer bits than the RowEncoding, for rows that would otherwise fall back. All gates have the same."""
+
+    priorities: bytes
+    """For each column, the logarithm of its effect on the hub's answers. A level gives more bits to a higher one."""
+    thresholds: Annotated[
+        tuple[Annotated[int, msgspec.Meta(ge=-255, le=255)], ...], msgspec.Meta(min_length=1, max_length=7)
+    ]
+    """For each level, the priority at which a column would get no bit."""
+    changed_action_shares: tuple[float, ...]
+    """For each level, as measured at calibration."""
+
+
 class Gate(msgspec.Struct, frozen=True, array_like=True):
     """A row escalates if the tower's confidence is below `threshold` (see `ConfidenceGate`)."""
 
@@ -139,6 +156,8 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
     """Empty, or the encoded FallbackHead that answers shed rows. Release 0.4 would leave it out of the content hash."""
     input_profile: bytes = b""
     """Empty, or quantiles of the import's calibration rows, with which towers detect drift. It affects no answer."""
+    coarse_encoding: CoarseEncoding | None = None
+    """Release 0.4 would leave it out of the content hash."""
 
     def get_class_weights(self, for_hub: bool) -> tuple[float, ...]:
         return self.hub_class_weights if for_hub else self.tower_class_weights
@@ -153,12 +172,15 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
             hub_class_weights=(),
             input_profile=b"",
             fallback=b"",
+            coarse_encoding=None,
         )
 
     def list_hashed_fields(self) -> list[Any]:
         """Return the fields that affect answers, without trailing defaults, so that a new field changes no hash."""
         fields = msgspec.structs.fields(self)[: self.__struct_fields__.index("tower_class_weights")]
         values = [getattr(self, field.name) for field in fields]
+        if self.coarse_encoding:
+            return [*values, self.fallback, self.coarse_encoding]
         if self.fallback:
             return [*values, self.fallback]
         while values[-1] == fields[len(values) - 1].default:

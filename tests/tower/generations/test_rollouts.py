@@ -1,6 +1,7 @@
 """What hubs and towers do with a release that has a rollout."""
 
 import asyncio
+from unittest import mock
 
 from msgspec.structs import replace
 
@@ -50,7 +51,7 @@ async def test_shadow_is_downloaded_once_by_its_towers_and_loaded_by_no_node(clu
 
 
 @use_cluster
-async def test_release_with_thousands_of_towers_travels_in_the_sync_class(cluster, monkeypatch):
+async def test_release_with_thousands_of_towers_travels_in_the_sync_class(cluster):
     send_request, priorities = RateLimitedTransport.send_request, []
 
     async def record_large_response(transport, peer_id, name, body, priority, timeout_s):
@@ -59,13 +60,13 @@ async def test_release_with_thousands_of_towers_travels_in_the_sync_class(cluste
             priorities.append(priority)
         return response
 
-    monkeypatch.setattr(RateLimitedTransport, "send_request", record_large_response)
     released = cluster.core.release.released
     number = cluster.core.publish_learned(canary_rank_limit=1)
     start_rollout(cluster.core, number, [f"other-{index}" for index in range(10_000)])
 
-    await cluster.wait_for_towers(number, 10, ["tower-0"])
-    await asyncio.sleep(10)
+    with mock.patch.object(RateLimitedTransport, "send_request", record_large_response):
+        await cluster.wait_for_towers(number, 10, ["tower-0"])
+        await asyncio.sleep(10)
 
     assert cluster.active["tower-1"] == released and priorities == [Priority.SYNC] * 2
 

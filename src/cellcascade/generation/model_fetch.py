@@ -1,15 +1,16 @@
-"""Obtains a model as a snapshot or as a patch chain, whichever needs fewer bytes."""
+"""Obtains a model as a snapshot, from a package or through a patch chain, whichever needs the fewest bytes."""
 
 import contextlib
 import errno
-from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
 
 from cellcascade.background.jobs import run_job
 from cellcascade.background.objects import BackgroundObject
 from cellcascade.errors import InputError
-from cellcascade.generation.manifest import ModelRef
+from cellcascade.generation.manifest import ModelRef, Package
 from cellcascade.generation.messages import BlobRequest
+from cellcascade.generation.model_package import unpack_records
 from cellcascade.generation.model_patch import ModelPatcher, add_patch_chunk, finish_patching
 from cellcascade.generation.model_store import list_model_blobs, load_spec
 from cellcascade.generation.transfer import BlobUnavailableError, ChunkSource, download_blob
@@ -21,10 +22,24 @@ from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 
 @dataclass(frozen=True)
 class DownloadPlan:
-    """Download what is missing of the model `base`, then apply `patches` in order."""
+    """Download what is missing of the model `base`, or else `package`, then apply `patches` in order."""
 
     base: BlobRef
     patches: tuple[BlobRef, ...] = ()
+    package: Package | None = None
+
+    def list_encodings(self) -> list[BlobRef]:
+        return [*([self.package.blob] if self.package else []), *self.patches]
+
+    def list_downloads(self, blobs: BlobStore) -> list[BlobRef]:
+        """Return the blobs that the plan reads. Raise MissingBlobError if a spec that it needs is not stored."""
+        snapshot_ref = self.package.base if self.package else self.base
+        return [*(load_spec(blobs, snapshot_ref).list_blobs() if snapshot_ref else []), *self.list_encodings()]
+
+    def list_files(self, blobs: BlobStore) -> list[BlobRef]:
+        """Return the blobs that the plan reads or writes before the patched model, as far as their specs are stored."""
+        spec_refs = filter(None, (self.base, self.package and self.package.base))
+        return [*(ref for spec_ref in spec_refs for ref in list_model_blobs(blobs, spec_ref)), *self.list_encodings()]
 
 
 class _MeteredSource:
@@ -42,8 +57,8 @@ class _MeteredSource:
         return data
 
 
-def list_plans(spec_ref: BlobRef, history: Iterable[ModelRef]) -> list[DownloadPlan]:
-    """Return the snapshot of `spec_ref`, then one plan for each ancestor in `history`, nearest first."""
+def list_plans(spec_ref: BlobRef, history: Sequence[ModelRef]) -> list[DownloadPlan]:
+    """Return the snapshot of `spec_ref`, one plan for each ancestor in `history`, and one for each of their packages."""
     edges = {
         model.spec: (model.patch_base, model.patch)
         for model in history
@@ -53,7 +68,8 @@ def list_plans(spec_ref: BlobRef, history: Iterable[ModelRef]) -> list[DownloadP
     while edge := edges.pop(plans[-1].base, None):
         base, patch = edge
         plans.append(DownloadPlan(base, (patch, *plans[-1].patches)))
-    return plans
+    packages = {model.spec: model.packages for model in history if model.packages}
+    return plans + [replace(plan, package=package) for plan in plans for package in packages.get(plan.base, ())]
 
 
 class ModelFetcher:
@@ -65,7 +81,7 @@ class ModelFetcher:
         self._context = context
         self._blobs = blobs
 
-    async def fetch_model(self, source: ChunkSource, spec_ref: BlobRef, history: Iterable[ModelRef]) -> Model | None:
+    async def fetch_model(self, source: ChunkSource, spec_ref: BlobRef, history: Sequence[ModelRef]) -> Model | None:
         """Make the model `spec_ref` complete and durable, and return any patched tensors; raise CallError or OSError.
 
         Partial downloads count toward a plan, so an interrupted snapshot of an ancestor is finished and then patched.
@@ -77,7 +93,10 @@ class ModelFetcher:
             self._context.log.emit_event("transfer_started", size_bytes=missing_bytes, patch_count=len(plan.patches))
         self._reset_progress(missing_bytes)
         try:
-            return await _execute_plan(self._blobs, _MeteredSource(source, self._record_chunk), plan, spec_ref)
+            source = _MeteredSource(source, self._record_chunk)
+            patched_model = await _derive_model(self._blobs, source, plan, spec_ref)
+            await _download_snapshot(self._blobs, source, spec_ref)
+            return patched_model
         finally:
             self._reset_progress(0)
 
@@ -93,17 +112,42 @@ class ModelFetcher:
 def list_download_inputs(blobs: BlobStore, spec_ref: BlobRef, history: Sequence[ModelRef]) -> list[BlobRef]:
     """Return the blobs that garbage collection must keep for the cheapest download of `spec_ref`. This blocks."""
     plan, _ = _select_cheapest_plan(blobs, list_plans(spec_ref, history))
-    return [*list_model_blobs(blobs, plan.base), *plan.patches]
+    return plan.list_files(blobs)
 
 
-async def _execute_plan(blobs: BlobStore, source: ChunkSource, plan: DownloadPlan, spec_ref: BlobRef) -> Model | None:
-    patched_model = None
-    if plan.patches:
-        # If the source has dropped part of the chain, or the result is wrong, the snapshot below replaces it.
-        with contextlib.suppress(BlobUnavailableError, MissingBlobError, InputError):
-            patched_model = await _download_patch_chain(blobs, source, plan, spec_ref)
-    await _download_snapshot(blobs, source, spec_ref)
-    return patched_model
+async def derive_model(blobs: BlobStore, source: ChunkSource, spec_ref: BlobRef, history: Sequence[ModelRef]) -> None:
+    """Like `fetch_model`, but leave the download of a snapshot to the caller. The spec must be stored."""
+    plan, _ = await run_job(_plan_download, blobs, list_plans(spec_ref, history), spec_ref)
+    await _derive_model(blobs, source, plan, spec_ref)
+
+
+async def _derive_model(blobs: BlobStore, source: ChunkSource, plan: DownloadPlan, spec_ref: BlobRef) -> Model | None:
+    """If the source has dropped part of the plan, or the result is wrong, the snapshot of `spec_ref` must follow."""
+    with contextlib.suppress(BlobUnavailableError, MissingBlobError, InputError):
+        if plan.package:
+            await _download_package(blobs, source, plan.package, plan.base)
+        if plan.patches:
+            return await _download_patch_chain(blobs, source, plan, spec_ref)
+    return None
+
+
+async def _download_package(blobs: BlobStore, source: ChunkSource, package: Package, spec_ref: BlobRef) -> None:
+    record_offset = awaited_bytes = 0
+
+    async def unpack_arrived_records(offset: int, data: bytes) -> None:
+        nonlocal record_offset, awaited_bytes
+        if offset + len(data) >= awaited_bytes:
+            awaited_bytes = package.blob.size_bytes + 1  # After invalid data, only the verified package is read.
+            with contextlib.suppress(InputError, MissingBlobError):
+                progress = await run_job(unpack_records, blobs, package.blob, spec_ref, record_offset)
+                record_offset, awaited_bytes = progress
+
+    await download_blob(blobs, source, spec_ref)
+    if package.base:
+        await _download_snapshot(blobs, source, package.base)
+    await download_blob(blobs, source, package.blob, unpack_arrived_records)
+    if await run_job(_list_missing_blobs, blobs, spec_ref):
+        await run_job(unpack_records, blobs, package.blob, spec_ref, 0)
 
 
 async def _download_patch_chain(
@@ -118,21 +162,22 @@ async def _download_patch_chain(
 
 
 def _select_cheapest_plan(blobs: BlobStore, plans: list[DownloadPlan]) -> tuple[DownloadPlan, int]:
-    """Among the plans whose base spec is stored, return the one with the fewest missing bytes, and that count."""
+    """Among the plans whose specs are stored, return the one with the fewest missing bytes, and that count."""
     missing_bytes: dict[DownloadPlan, int] = {}
     for plan in plans:
         with contextlib.suppress(MissingBlobError):
-            refs = {*load_spec(blobs, plan.base).list_blobs(), *plan.patches}
-            missing_bytes[plan] = sum(blobs.count_missing_bytes(ref) for ref in refs)
+            missing_bytes[plan] = sum(map(blobs.count_missing_bytes, set(plan.list_downloads(blobs))))
     return min(missing_bytes.items(), key=lambda item: item[1], default=(plans[0], 0))
 
 
 def _plan_download(blobs: BlobStore, plans: list[DownloadPlan], spec_ref: BlobRef) -> tuple[DownloadPlan, int]:
     """Select a plan, and raise OSError if it would fill the disk, which deltas also need, before it ends."""
     plan, missing_bytes = _select_cheapest_plan(blobs, plans)
-    refs = {*list_model_blobs(blobs, plan.base), *plan.patches, *list_model_blobs(blobs, spec_ref)}
+    refs = {*plan.list_files(blobs), *list_model_blobs(blobs, spec_ref)}
     required_bytes = sum(map(blobs.count_missing_bytes, refs))
     if required_bytes > max(free_bytes := blobs.get_free_bytes(), 0):
+        if plan.package:  # The model may fit without it.
+            return _plan_download(blobs, [plan for plan in plans if not plan.package], spec_ref)
         raise OSError(errno.ENOSPC, f"the model needs {required_bytes:,} more bytes; the disk has {free_bytes:,} free")
     return plan, missing_bytes
 

@@ -133,9 +133,11 @@ class Maintenance:
             for ref in await asyncio.to_thread(self._rewrite_state_blobs, snapshot, set(missing)):
                 del missing[ref]
         unavailable_refs: set[BlobRef] = set()
+        history = [model for manifest in snapshot.manifests.values() for model in (manifest.tower, manifest.hub)]
         for number in reversed(snapshot.state.retained):
             manifest = snapshot.manifests[number]
-            await self._fetch_missing([manifest.tower.spec, manifest.hub.spec])
+            await self._fetch_missing([manifest.tower.spec, manifest.hub.spec, *list_audit_blobs(manifest)])
+            await self._blobs.derive_models((manifest.tower, manifest.hub), history)
             refs = await asyncio.to_thread(list_generation_blobs, self._blobs.local, manifest)
             failed = await self._fetch_missing(refs)
             optional = list_audit_blobs(manifest) if number < snapshot.state.min_generation else []

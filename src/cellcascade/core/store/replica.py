@@ -5,7 +5,7 @@ import contextlib
 import copy
 import dataclasses
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -31,7 +31,7 @@ from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation.epochs import count_remaining_numbers
 from cellcascade.generation.history import ReleaseRecord
-from cellcascade.generation.manifest import FLEET_FORMAT, GenerationKind, Manifest, ModelRef, Release, Signed
+from cellcascade.generation.manifest import FLEET_FORMAT, GenerationKind, Manifest, ModelRef, Package, Release, Signed
 from cellcascade.generation.model_store import save_model
 from cellcascade.generation.provenance import Provenance
 from cellcascade.generation.signing import compute_manifest_hash, renew_signature, sign_record
@@ -92,6 +92,8 @@ class Successor:
     """The generation whose tower model and ledger this one extends or repeats. The patches apply to its models."""
     tower_patch: bytes | None = None
     hub_patch: bytes | None = None
+    packages: tuple[Mapping[BlobRef | None, bytes], ...] = ({}, {})
+    """Of the tower model and of the hub model, by the spec of the base."""
     receipt: Receipt = field(default_factory=Receipt)
     restores: int | None = None
     provenance: Provenance | None = None
@@ -223,7 +225,8 @@ class Replica:
         if state.promise.ballot and count_remaining_numbers(state.min_generation, state.next_generation) <= 0:
             raise RetryLaterError(f"epoch {state.min_generation} has used its numbers, and awaits a recovery quorum")
         manifest, snapshot, contents = await asyncio.to_thread(self._build_successor, base, successor)
-        state = await self._replicate_blobs(snapshot, contents, (successor.pair.tower, successor.pair.hub))
+        models, model_refs = (successor.pair.tower, successor.pair.hub), (manifest.tower, manifest.hub)
+        state = await self._replicate_blobs(snapshot, contents, models, model_refs)
         self._log_generation("commit_started", manifest, base)
         await self.commit_state(snapshot, state)
         self._log_generation("generation_committed", manifest, base)
@@ -260,7 +263,7 @@ class Replica:
         return ProposalProgress(len(refs), (await self.blobs.list_missing(refs))[: part.max_missing_count])
 
     async def _replicate_blobs(
-        self, snapshot: Snapshot, contents: Sequence[bytes] = (), models: Sequence[Model] = ()
+        self, snapshot: Snapshot, contents: Sequence[bytes], models: Sequence[Model], model_refs: Sequence[ModelRef] = ()
     ) -> CoreState:
         """Store the arguments on two nodes, and return the state that names the manifests and ledger of `snapshot`."""
         listed = {*sorted(snapshot.manifests)[-RECENT_MANIFEST_COUNT:], *snapshot.state.retained}
@@ -279,7 +282,7 @@ class Replica:
         await self.blobs.pin_proposal(proposal)
         try:
             await asyncio.to_thread(write_blobs)
-            await self.blobs.replicate_proposal(proposal)
+            await self.blobs.replicate_proposal(proposal, model_refs)
         except RetryLaterError:
             if (await self.read_snapshot()).record.version == proposal.base_version:
                 raise
@@ -310,9 +313,9 @@ class Replica:
             lineage=successor.lineage,
             restores=successor.restores,
             tower=_build_model_ref(
-                successor.pair.tower, successor.tower_patch, patch_base.tower if patch_base else None
+                successor.pair.tower, successor.tower_patch, patch_base and patch_base.tower, successor.packages[0]
             ),
-            hub=_build_model_ref(successor.pair.hub, successor.hub_patch, patch_base.hub if patch_base else None),
+            hub=_build_model_ref(successor.pair.hub, successor.hub_patch, patch_base and patch_base.hub, successor.packages[1]),
             feature_count=successor.pair.hub.spec.feature_count,
             gates=gates,
             receipt=compute_blob_ref(receipt_data),
@@ -344,7 +347,8 @@ class Replica:
         state = replace(state, samples=None if successor.samples is None else compute_blob_ref(successor.samples))
         contents = (receipt_data, ledger_data, successor.tower_patch, successor.hub_patch, successor.samples)
         snapshot = dataclasses.replace(base, state=state, ledger=core_ledger)
-        return manifest, snapshot, [content for content in contents if content is not None]
+        packages = [package for by_base in successor.packages for package in by_base.values()]
+        return manifest, snapshot, [content for content in contents if content is not None] + packages
 
     def _is_newer(self, record: Record) -> bool:
         """A store that restarts from restored disks under a wrong clock can have a lower epoch."""
@@ -406,7 +410,8 @@ class Replica:
             log.emit_event("generation_released", generation=manifest.number, stage=stage, kind=manifest.kind)
 
 
-def _build_model_ref(model: Model, patch: bytes | None, parent: ModelRef | None) -> ModelRef:
+def _build_model_ref(model: Model, patch: bytes | None, parent: ModelRef | None, packages: Mapping[BlobRef | None, bytes]) -> ModelRef:
     if patch is None or parent is None:
-        return ModelRef(compute_spec_ref(model.spec))
+        refs = tuple(Package(compute_blob_ref(data), base) for base, data in packages.items())
+        return ModelRef(compute_spec_ref(model.spec), packages=refs)
     return ModelRef(compute_spec_ref(model.spec), compute_blob_ref(patch), parent.spec)

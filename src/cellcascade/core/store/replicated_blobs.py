@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import errno
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -12,8 +12,9 @@ import msgspec
 from cellcascade.config.fleet import Role
 from cellcascade.core.store.hub_source import HubSource
 from cellcascade.errors import InputError
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import Manifest, ModelRef
 from cellcascade.generation.messages import BlobRequest
+from cellcascade.generation.model_fetch import derive_model
 from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.transfer import (
     BlobUnavailableError,
@@ -31,7 +32,7 @@ from cellcascade.generation.upload import (
     upload_blob,
 )
 from cellcascade.generation.waiting import cancel_tasks
-from cellcascade.link.rpc import CallError, Method, Peer, RetryLaterError, Router, Transport
+from cellcascade.link.rpc import CallError, Empty, Method, Peer, RetryLaterError, Router, Transport
 from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.model.spec import ModelPair
 from cellcascade.node.context import NodeContext
@@ -86,6 +87,8 @@ class ProposalProgress(msgspec.Struct, frozen=True):
 
 PIN_PROPOSAL = Method("core.pin.v1", Proposal, MissingBlobs, (Role.CORE,))
 PIN_PROPOSAL_PART = Method("core.pin_part.v1", ProposalPart, ProposalProgress, (Role.CORE,))
+DERIVE_MODEL = Method("core.derive.v1", ModelRef, Empty, (Role.CORE,))
+"""Asks a node to compute a pinned model from its patch or a package. The caller uploads what is missing afterwards."""
 
 
 def list_peer_ids(context: NodeContext) -> list[str]:
@@ -99,8 +102,8 @@ def list_essential_blobs(blobs: BlobStore, manifest: Manifest) -> list[BlobRef]:
 
 
 def list_audit_blobs(manifest: Manifest) -> list[BlobRef]:
-    """Return the receipt and the patches. A generation that was recovered from the hubs may lack them."""
-    return [ref for ref in (manifest.receipt, manifest.tower.patch, manifest.hub.patch) if ref]
+    """Return the receipt, the patches and the packages. A generation that was recovered from the hubs may lack them."""
+    return [manifest.receipt, *manifest.tower.list_encodings(), *manifest.hub.list_encodings()]
 
 
 def list_generation_blobs(blobs: BlobStore, manifest: Manifest) -> list[BlobRef]:
@@ -124,11 +127,12 @@ class ReplicatedBlobs:
         """By proposal ID, the parts that have arrived."""
         self._imports: dict[str, _ImportPin] = {}
         self._held_refs: list[frozenset[BlobRef]] = []
-        self._collection_lock = asyncio.Lock()
+        self._collection_lock, self._derivation_lock = asyncio.Lock(), asyncio.Lock()
         self._loading_version = 0
         is_witness = context.fleet.cores_by_id[context.node_id].witness
         add_blob_handler(router, self.local, (Role.CORE,) if is_witness else tuple(Role))
         router.add_handler(UPLOAD_BLOB, self._handle_upload)
+        router.add_handler(DERIVE_MODEL, self._handle_derivation)
 
     async def fetch_blob(self, ref: BlobRef) -> None:
         """Download `ref` from the other core nodes, unless this node holds it."""
@@ -142,6 +146,23 @@ class ReplicatedBlobs:
         except CallError:
             self.check_readable([ref])
             raise
+
+    async def derive_models(self, models: Iterable[ModelRef], history: Sequence[ModelRef]) -> None:
+        """Compute the tensors of `models` from the patches and packages in `history`, where that saves bytes.
+
+        The caller then fetches the blobs that are still missing, which reports any lasting error.
+        """
+        for model in models:
+            with contextlib.suppress(CallError, OSError):
+                refs = await asyncio.to_thread(list_model_blobs, self.local, model.spec)
+                if self.has_peers and await self.list_missing(refs):
+                    await asyncio.to_thread(self.local.check_free_space, refs)
+                    async with self._derivation_lock:
+                        await derive_model(self.local, self._source, model.spec, history)
+
+    async def _handle_derivation(self, peer: Peer, model: ModelRef) -> Empty:
+        await self.derive_models([model], [model])
+        return Empty()
 
     def is_loss(self, error: Exception) -> bool:
         """Return whether `fetch_blob` raised `error` because every other core node lacks the blob."""
@@ -170,8 +191,9 @@ class ReplicatedBlobs:
         return HubSource(fleet, self._transport, list(fleet.machines_by_id)) if fleet.hubs else self._source
 
     async def _download_generation(self, source: ChunkSource, manifest: Manifest) -> None:
-        for model in (manifest.tower, manifest.hub):
+        for model in (models := (manifest.tower, manifest.hub)):
             await self._download_blob(source, model.spec)
+        await self.derive_models(models if source is self._source else (), models)
         for ref in await self.list_missing(await asyncio.to_thread(list_essential_blobs, self.local, manifest)):
             await self._download_blob(source, ref)
 
@@ -309,9 +331,12 @@ class ReplicatedBlobs:
             retained = self._get_pinned_refs().union(referenced)
             return await asyncio.to_thread(self.local.collect_garbage, retained, unresolved_keys)
 
-    async def replicate_proposal(self, proposal: Proposal) -> None:
-        """Return once one other node has pinned and synced the blobs. The slower node fetches them after the commit."""
-        tasks = [asyncio.create_task(self._send_proposal(peer_id, proposal)) for peer_id in self._peer_ids]
+    async def replicate_proposal(self, proposal: Proposal, models: Sequence[ModelRef] = ()) -> None:
+        """Return once one other node has pinned and synced the blobs. The slower node fetches them after the commit.
+
+        That node computes those of `models` that have a patch or a package.
+        """
+        tasks = [asyncio.create_task(self._send_proposal(peer_id, proposal, models)) for peer_id in self._peer_ids]
         pending = set(tasks)
         try:
             while pending:
@@ -323,13 +348,17 @@ class ReplicatedBlobs:
         if tasks:
             raise RetryLaterError(f"no other core node stored the generation: {[task.result() for task in tasks]}")
 
-    async def _send_proposal(self, peer_id: str, proposal: Proposal) -> str | None:
+    async def _send_proposal(self, peer_id: str, proposal: Proposal, models: Sequence[ModelRef]) -> str | None:
         """Return None on success, or a description of the error."""
+        derivable = [model for model in models if model.list_encodings()]
         try:
             # The last call confirms all blobs at once, because a peer that restarts between uploads loses its pins.
             while missing := await self._pin_on_peer(peer_id, proposal):
-                for ref in missing:
+                for ref in [ref for model in derivable for ref in (model.spec, *model.list_encodings())] or missing:
                     await upload_blob(self._transport, peer_id, ref, await asyncio.to_thread(self.local.map_blob, ref))
+                timeout_s = compute_disk_timeout_s(sum(ref.size_bytes for ref in proposal.refs))
+                while derivable:
+                    await self._transport.call_method(peer_id, DERIVE_MODEL, derivable.pop(), timeout_s)
         except (CallError, OSError) as error:
             return f"{peer_id}: {error}"
         return None

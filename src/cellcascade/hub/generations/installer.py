@@ -201,14 +201,15 @@ class GenerationInstaller:
                     await download_blob(self._blobs, self._relay, ref)
                 self._state.available.add(manifest.number)
                 self._on_change()
-        await self._fetcher.fetch_model(self._relay, manifest.tower.spec, tower_history)
+        await self._retention.fetch_model(self._fetcher, manifest, for_hub=False)
         if manifest.kind != "rollback":
-            with contextlib.suppress(CallError):  # A tower that cannot get a patch downloads the snapshot.
-                for patch in reversed(list_plans(manifest.tower.spec, tower_history)[-1].patches):
-                    await download_blob(self._blobs, self._relay, patch)
+            plans = list_plans(manifest.tower.spec, tower_history)
+            with contextlib.suppress(CallError):  # A tower that cannot get a patch or package downloads the snapshot.
+                for ref in dict.fromkeys(ref for plan in plans for ref in plan.list_encodings()):
+                    await download_blob(self._blobs, self._relay, ref)
         self._state.available.add(manifest.number)
         self._on_change()
-        await self._fetcher.fetch_model(self._relay, manifest.hub.spec, [entry.hub for entry in history])
+        await self._retention.fetch_model(self._fetcher, manifest, for_hub=True)
 
     async def _load_generations(self, ranked_numbers: list[int]) -> None:
         resident = ranked_numbers[: self._context.fleet.distribution.resident_generation_limit]
@@ -243,7 +244,7 @@ class GenerationInstaller:
         return dict.fromkeys(ref for spec in specs for ref in list_model_blobs(self._blobs, spec))
 
     async def _collect_garbage(self) -> None:
-        """Keep the loaded and retained models, the inputs of pending downloads, and recent tower patches and specs."""
+        """Keep the loaded and retained models, the inputs of pending downloads, and what towers download of recent ones."""
         state, manifests = self._state, self._store.manifests
         settings, loss_count = self._context.fleet.distribution, self._blobs.lost_blob_count
         unreadable = await self._retention.list_unreadable()
@@ -262,7 +263,7 @@ class GenerationInstaller:
         kept.update(*(peer.stored for peer in state.peers.values()))
         await self._store.prune_manifests(lambda number: number > head or number in kept)
         history = [manifests[number] for number in sorted(manifests)]
-        refs = [ref for entry in history for ref in (entry.tower.spec, entry.tower.patch) if ref]
+        refs = [ref for entry in history for ref in (entry.tower.spec, *entry.tower.list_encodings())]
         refs += [ref for entry in history if entry.number in numbers for ref in (entry.receipt, entry.ledger) if ref]
         pending_numbers = numbers - (state.loaded & state.available) - state.stored.keys()
 
@@ -271,7 +272,7 @@ class GenerationInstaller:
                 for entry, model in zip(history, models, strict=True):
                     if entry.number in numbers:
                         refs.extend(list_model_blobs(self._blobs, model.spec))
-                        refs.extend([model.patch] if model.patch else [])
+                        refs.extend(model.list_encodings())
                     if entry.number in pending_numbers:
                         refs.extend(list_download_inputs(self._blobs, model.spec, models))
             return self._blobs.lost_blob_count == loss_count and self._blobs.collect_garbage(refs, map(str, unreadable))

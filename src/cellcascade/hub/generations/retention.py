@@ -5,6 +5,8 @@ import contextlib
 import math
 from collections.abc import Callable, Collection, Iterable
 
+from msgspec.structs import replace
+
 from cellcascade.generation.chain import list_generations_in_force, list_release_generations
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
@@ -142,16 +144,22 @@ class GenerationRetention:
 
     async def download_models(self, fetcher: ModelFetcher, resident: Collection[int]) -> None:
         """Fetch the missing models that are not `resident`. The installer calls this, so no two downloads overlap."""
-        history = list(self._store.manifests.values())
         for number in self._list_missing():
             if number not in resident and (manifest := self._store.manifests.get(number)):
                 try:
-                    await fetcher.fetch_model(self._relay, manifest.tower.spec, [item.tower for item in history])
-                    await fetcher.fetch_model(self._relay, manifest.hub.spec, [item.hub for item in history])
+                    await self.fetch_model(fetcher, manifest, for_hub=False)
+                    await self.fetch_model(fetcher, manifest, for_hub=True)
                     self._failures.record_success()
                     self.update_requested.set()
                 except SYNC_ERRORS as error:
                     self._failures.record_failure(error, generation=number)
+
+    async def fetch_model(self, fetcher: ModelFetcher, manifest: Manifest, *, for_hub: bool) -> None:
+        """Copy a model that a peer holds without its package, which the peer may lack, so that no uplink is needed."""
+        history = [item.hub if for_hub else item.tower for item in self._store.manifests.values()]
+        if any(manifest.number in (*peer.stored, *peer.loaded) for peer in self._state.peers.values()):
+            history = [replace(model, packages=()) for model in history]
+        await fetcher.fetch_model(self._relay, (manifest.hub if for_hub else manifest.tower).spec, history)
 
     def _update_copy_progress(self) -> None:
         if self.has_copied_peers():

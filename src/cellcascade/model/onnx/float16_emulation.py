@@ -28,21 +28,32 @@ _SUBNORMAL_OFFSET = np.array(0.75, np.float32)
 _MIN_NORMAL = np.array(2.0**-14, np.float32)
 
 
+def find_half_layers(graph: onnx.GraphProto, tensors: Mapping[str, NDArray[Any]]) -> dict[int, str]:
+    """Return the node index and the weight name of each layer that `HalfProduct` computes."""
+    layers, variable_names = {}, {FEATURES_NAME}
+    for index, node in enumerate(graph.node):
+        if not variable_names.isdisjoint(node.input):
+            variable_names.update(node.output)
+            if is_dense_layer(node, tensors) and min(tensors[node.input[1]].shape) >= MIN_HALF_WIDTH:
+                layers[index] = node.input[1]
+    return layers
+
+
+def compute_half_scale(weight: NDArray[Any]) -> np.float32:
+    return np.float32(max(float(np.abs(weight).max()) / MAX_HALF_WEIGHT, MIN_HALF_SCALE))
+
+
 def emulate_float16(
     proto: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]]
 ) -> tuple[onnx.ModelProto, dict[str, NDArray[Any]]]:
     """Round the operands of the layers that `HalfProduct` computes. Rewrite `proto` in place."""
-    nodes, variable_names = NodeList("cellcascade/float16", get_opset_version(proto)), {FEATURES_NAME}
+    nodes, layers = NodeList("cellcascade/float16", get_opset_version(proto)), find_half_layers(proto.graph, tensors)
     new_tensors = {}
-    for node in proto.graph.node:
-        is_variable = not variable_names.isdisjoint(node.input)
-        if is_variable and is_dense_layer(node, tensors) and min(tensors[node.input[1]].shape) >= MIN_HALF_WIDTH:
-            weight = tensors[node.input[1]]
-            scale = np.float32(max(float(np.abs(weight).max()) / MAX_HALF_WEIGHT, MIN_HALF_SCALE))
+    for index, node in enumerate(proto.graph.node):
+        if index in layers:
+            scale = compute_half_scale(weight := tensors[layers[index]])
             node.input[:2] = _round_rows(nodes, node.input[0]), f"cellcascade/float16/{node.input[1]}"
             new_tensors[node.input[1]] = (weight / scale).astype(np.float16).astype(np.float32) * scale
-        if is_variable:
-            variable_names.update(node.output)
         nodes.append(node)
     replace_nodes(proto.graph, nodes)
     needed_names = select_outputs(proto.graph, copy.deepcopy(list(proto.graph.output)))

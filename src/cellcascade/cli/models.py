@@ -161,6 +161,7 @@ def publish_models(
     from cellcascade.admin.hardware import describe_hardware, select_pair_hardware
     from cellcascade.cli.action_report import check_tower_actions, report_actions
     from cellcascade.cli.released_generation import ReleasedGeneration
+    from cellcascade.cli.transfer_report import report_transfer
     from cellcascade.config.fleet import load_fleet
     from cellcascade.generation.operator_messages import ActionChanges
     from cellcascade.generation.provenance import MAX_LABEL_LENGTH, SCHEMA_PART
@@ -243,6 +244,9 @@ def publish_models(
             ),
         )
         outcome = call_core(fleet, credentials, lambda client: explain_ended_import(client, generation))
+        transfer_fields, transfer_text = call_core(
+            fleet, credentials, lambda client: report_transfer(client, generation, pair)
+        )
         action_fields, action_text = report_actions(pair, released, next(iter(action_changes), None), rows)
     thresholds = {gate.decision_type.label: round(gate.threshold, 4) for gate in pair.gates}
     counts = {"tower": pair.tower.spec.parameter_count, "hub": pair.hub.spec.parameter_count}
@@ -259,6 +263,7 @@ def publish_models(
         as_json,
         result
         | action_fields
+        | transfer_fields
         | {
             "schema": pair.schema,
             "row_encoding_bits": bit_count,
@@ -270,7 +275,7 @@ def publish_models(
         f"Inputs: {'; '.join(map(_format_input, pair.schema.inputs))}\n"
         f"Compared with the framework's probabilities: {', '.join(compared_parts) or 'none'}\n"
         f"Escalated rows: {bit_count} bits per feature on a full link\n"
-        f"Tower model: {serving['tower']}\nHub model: {serving['hub']}\n"
+        f"Tower model: {serving['tower']}\nHub model: {serving['hub']}\n{transfer_text}"
         f"Confidence thresholds: {', '.join(f'{label} {value}' for label, value in thresholds.items())}\n"
         f"Trainable parameters: tower {counts['tower']:,}, hub {counts['hub']:,}" + trial_text,
     )

@@ -38,7 +38,7 @@ class DownloadPlan:
 
     def list_files(self, blobs: BlobStore) -> list[BlobRef]:
         """Return the blobs that the plan reads or writes before the patched model, as far as their specs are stored."""
-        spec_refs = filter(None, (self.base, self.package and self.package.base))
+        spec_refs = filter(None, (self.base, self.package.base if self.package else None))
         return [*(ref for spec_ref in spec_refs for ref in list_model_blobs(blobs, spec_ref)), *self.list_encodings()]
 
 
@@ -58,7 +58,7 @@ class _MeteredSource:
 
 
 def list_plans(spec_ref: BlobRef, history: Sequence[ModelRef]) -> list[DownloadPlan]:
-    """Return the snapshot of `spec_ref`, one plan for each ancestor in `history`, and one for each of their packages."""
+    """Return the snapshot of `spec_ref`, one plan for each ancestor in `history`, and one for each package of these."""
     edges = {
         model.spec: (model.patch_base, model.patch)
         for model in history

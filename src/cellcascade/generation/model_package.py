@@ -24,7 +24,9 @@ def unpack_records(blobs: BlobStore, package: BlobRef, spec_ref: BlobRef, offset
         end = offset + RECORD_SIZE.size + RECORD_SIZE.unpack(header)[0]
         if not (data := read_range(offset + RECORD_SIZE.size, end - offset - RECORD_SIZE.size)):
             return offset, end
-        if (decoded := decode_record(data, missing_refs, blobs.map_blob)) and blobs.write_blob(decoded[1]) != decoded[0]:
+        if (decoded := decode_record(data, missing_refs, blobs.map_blob)) and blobs.write_blob(decoded[1]) != decoded[
+            0
+        ]:
             raise InputError(f"package {package.sha256} does not reproduce blob {decoded[0].sha256}")
         offset = end
     return offset, offset + RECORD_SIZE.size

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import dataclasses
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -12,6 +11,7 @@ from msgspec.structs import replace
 
 from cellcascade.config.learning import LearningSettings
 from cellcascade.core.policy.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport
+from cellcascade.core.release.packing import PackedModel, pack_model
 from cellcascade.core.release.part_sources import check_part_sources, derive_provenance, find_replaced_manifest
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.trusted_rows import read_trusted_rows
@@ -35,13 +35,14 @@ from cellcascade.generation.schema_fetch import compute_schema_hash, read_schema
 from cellcascade.generation.transfer_time import check_model_sizes
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router
 from cellcascade.model.format.tensors import compute_spec_ref, decode_spec
+from cellcascade.model.onnx.weight_grids import find_weight_grids
 from cellcascade.model.schema import Schema
-from cellcascade.model.spec import Gate, ModelPair
+from cellcascade.model.spec import Gate, Model, ModelPair
 from cellcascade.model.training.action_costs import check_action_costs
 from cellcascade.model.training.operating_point import inherit_class_weights
 from cellcascade.model.training.pair import check_model_pair
 from cellcascade.node.context import NodeContext
-from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
 from cellcascade.storage.blob_store import MissingBlobError
 
 LONG_POLL_S = 1.0
@@ -70,6 +71,8 @@ class Importer:
         self._size_check_lock, self._checked_inputs = threading.Lock(), tuple[object, ...]()
         self._action_changes: dict[str, ActionChanges | None] = {}
         """By request ID, of the last validated import."""
+        self._packed_models: dict[bool, tuple[tuple[BlobRef, BlobRef | None], PackedModel]] = {}
+        """By `for_hub`, the last result of the running job, with the specs of its model and of its base."""
         self._is_waiting = False
         """Whether the job sleeps until a trial ends. Clearing it ends the job."""
         self._queue: asyncio.Queue[_Job] = asyncio.Queue(1)
@@ -98,6 +101,7 @@ class Importer:
                 job.error = error
                 self._refused_id = job.request.request_id if isinstance(error, InputError) else None
                 self._context.log.emit_event("import_failed", "warning", error=str(error))
+            self._packed_models.clear()
             job.finished.set()
 
     async def _handle_publish(self, peer: Peer, request: PublishRequest) -> PublishProgress:
@@ -235,7 +239,12 @@ class Importer:
             lambda: self._evaluate_models(_validate_pair, *inputs, released_gates)
         )
         self._action_changes = {request.request_id: changes}
-        pair = dataclasses.replace(pair, gates=gates)
+        tower = await self._pack_model(base, pair.tower, request.request_id, for_hub=False)
+        hub = await self._pack_model(base, pair.hub, request.request_id, for_hub=True)
+        pair = ModelPair(tower.model, hub.model, gates)
+        request = replace(
+            request, tower_spec=compute_spec_ref(pair.tower.spec), hub_spec=compute_spec_ref(pair.hub.spec)
+        )
         repeated, ledger = await self._read_inherited_ledger(base, pair)
         lineage = base.state.next_generation
         if base.released is None or request.skip_canary:
@@ -248,6 +257,7 @@ class Importer:
             cause=f"publish{options} by {operator_id}",
             lineage=lineage,
             pair=pair,
+            packages=(tower.packages, hub.packages),
             weights_parent=repeated,
             ledger=ledger,
             samples=samples,
@@ -266,6 +276,28 @@ class Importer:
             if state.suspect_ancestors.get(state.release.released) in state.unvalidated_imports:
                 state = replace(state, suspect_ancestors=state.suspect_ancestors | {lineage: lineage})
         await self._replica.commit_generation(base.replace_state(state), successor)
+
+    async def _pack_model(self, base: Snapshot, model: Model, request_id: str, *, for_hub: bool) -> PackedModel:
+        """This follows the validation, which compares the reduced precision with the weights that were published."""
+        blobs, spec_ref = self._replica.blobs, compute_spec_ref(model.spec)
+        specs = {number: (item.hub if for_hub else item.tower).spec for number, item in base.manifests.items()}
+        if spec_ref in specs.values():  # It keeps its hash, and so its ledger and the sites' copies.
+            return PackedModel(model, {})
+        inputs = spec_ref, specs.get(base.state.release.released)
+
+        def build_packages() -> tuple[PackedModel, list[BlobRef]]:
+            grids = {} if model.spec.precision == "float32" else self._evaluate_models(find_weight_grids, model)
+            released = None
+            with contextlib.suppress(MissingBlobError):
+                released = load_model(blobs.local, inputs[1]) if inputs[1] else None
+            packed = pack_model(model, grids, released)
+            return packed, [*packed.model.spec.list_blobs(), *map(compute_blob_ref, packed.packages.values())]
+
+        if for_hub not in self._packed_models or self._packed_models[for_hub][0] != inputs:
+            packed, refs = await asyncio.to_thread(build_packages)
+            await blobs.pin_import(request_id, refs, is_cumulative=True)  # This refuses what would fill the disk.
+            self._packed_models[for_hub] = inputs, packed
+        return self._packed_models[for_hub][1]
 
     async def _has_schema(self, manifest: Manifest | None, schema: Schema) -> bool:
         """Return False if no core node holds the schema of `manifest`, because an import may be what repairs that."""

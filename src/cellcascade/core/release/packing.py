@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from cellcascade.model.format.grid import Grid
+from cellcascade.model.format.grid import Grid, round_model
 from cellcascade.model.format.package import encode_package
 from cellcascade.model.format.tensors import compute_spec_ref, replace_tensors
 from cellcascade.model.spec import Model
@@ -23,7 +23,7 @@ class PackedModel(NamedTuple):
 def pack_model(model: Model, grids: Mapping[str, Grid], base: Model | None) -> PackedModel:
     """`base` is the model that sites hold. The tensors that `model` shares with it stay as they are."""
     held_refs = set(base.spec.list_blobs()) if base else set()
-    rounded = replace_tensors(model, {name: grid.round_matrix(model.tensors[name]) for name, grid in grids.items()})
+    rounded = round_model(model, grids)
     tensor_pairs = zip(model.spec.tensors, rounded.spec.tensors, strict=True)
     if kept_names := {old.name for old, new in tensor_pairs if old != new and old.blob in held_refs}:
         rounded = replace_tensors(rounded, {name: model.tensors[name] for name in kept_names})

@@ -133,14 +133,16 @@ class Maintenance:
             for ref in await asyncio.to_thread(self._rewrite_state_blobs, snapshot, set(missing)):
                 del missing[ref]
         unavailable_refs: set[BlobRef] = set()
-        history = [model for manifest in snapshot.manifests.values() for model in (manifest.tower, manifest.hub)]
-        for number in reversed(snapshot.state.retained):
-            manifest = snapshot.manifests[number]
-            await self._fetch_missing([manifest.tower.spec, manifest.hub.spec, *list_audit_blobs(manifest)])
-            await self._blobs.derive_models((manifest.tower, manifest.hub), history)
+        retained = [snapshot.manifests[number] for number in reversed(snapshot.state.retained)]
+        history = [model for manifest in retained for model in (manifest.tower, manifest.hub)]
+        for manifest in retained:
+            await self._fetch_missing([manifest.tower.spec, manifest.hub.spec])
             refs = await asyncio.to_thread(list_generation_blobs, self._blobs.local, manifest)
+            if refs := await self._blobs.list_missing(refs):
+                await self._fetch_missing(list_audit_blobs(manifest))
+                await self._blobs.derive_models((manifest.tower, manifest.hub), history)
             failed = await self._fetch_missing(refs)
-            optional = list_audit_blobs(manifest) if number < snapshot.state.min_generation else []
+            optional = list_audit_blobs(manifest) if manifest.number < snapshot.state.min_generation else []
             missing |= {ref: error for ref, error in failed.items() if ref not in optional}
             unavailable_refs.update(failed)
             self._archiver.update_requested.set()

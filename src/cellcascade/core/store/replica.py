@@ -263,7 +263,11 @@ class Replica:
         return ProposalProgress(len(refs), (await self.blobs.list_missing(refs))[: part.max_missing_count])
 
     async def _replicate_blobs(
-        self, snapshot: Snapshot, contents: Sequence[bytes], models: Sequence[Model], model_refs: Sequence[ModelRef] = ()
+        self,
+        snapshot: Snapshot,
+        contents: Sequence[bytes],
+        models: Sequence[Model],
+        model_refs: Sequence[ModelRef] = (),
     ) -> CoreState:
         """Store the arguments on two nodes, and return the state that names the manifests and ledger of `snapshot`."""
         listed = {*sorted(snapshot.manifests)[-RECENT_MANIFEST_COUNT:], *snapshot.state.retained}
@@ -313,9 +317,14 @@ class Replica:
             lineage=successor.lineage,
             restores=successor.restores,
             tower=_build_model_ref(
-                successor.pair.tower, successor.tower_patch, patch_base and patch_base.tower, successor.packages[0]
+                successor.pair.tower,
+                successor.tower_patch,
+                patch_base.tower if patch_base else None,
+                successor.packages[0],
             ),
-            hub=_build_model_ref(successor.pair.hub, successor.hub_patch, patch_base and patch_base.hub, successor.packages[1]),
+            hub=_build_model_ref(
+                successor.pair.hub, successor.hub_patch, patch_base.hub if patch_base else None, successor.packages[1]
+            ),
             feature_count=successor.pair.hub.spec.feature_count,
             gates=gates,
             receipt=compute_blob_ref(receipt_data),
@@ -410,7 +419,9 @@ class Replica:
             log.emit_event("generation_released", generation=manifest.number, stage=stage, kind=manifest.kind)
 
 
-def _build_model_ref(model: Model, patch: bytes | None, parent: ModelRef | None, packages: Mapping[BlobRef | None, bytes]) -> ModelRef:
+def _build_model_ref(
+    model: Model, patch: bytes | None, parent: ModelRef | None, packages: Mapping[BlobRef | None, bytes]
+) -> ModelRef:
     if patch is None or parent is None:
         refs = tuple(Package(compute_blob_ref(data), base) for base, data in packages.items())
         return ModelRef(compute_spec_ref(model.spec), packages=refs)

@@ -358,7 +358,8 @@ class ReplicatedBlobs:
                     await upload_blob(self._transport, peer_id, ref, await asyncio.to_thread(self.local.map_blob, ref))
                 timeout_s = compute_disk_timeout_s(sum(ref.size_bytes for ref in proposal.refs))
                 while derivable:
-                    await self._transport.call_method(peer_id, DERIVE_MODEL, derivable.pop(), timeout_s)
+                    with contextlib.suppress(CallError):
+                        await self._transport.call_method(peer_id, DERIVE_MODEL, derivable.pop(), timeout_s)
         except (CallError, OSError) as error:
             return f"{peer_id}: {error}"
         return None

@@ -67,6 +67,10 @@ class ModelSettings(Section, frozen=True):
     tower_dense_width: Count | None = None
     hub_dense_width: Count | None = None
     """If set, the model is an ONNX graph of 30 residual layers. Widths 576, 912 and 4096 give 40, 100 and 2,014 MB."""
+    tower_dense_step_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """The steps, of about 0.1 s each at width 576, that train all layers of the dense tower model."""
+    tower_tuning_step_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """In a `publish` action: the steps that fine-tune the dense tower model of the first generation."""
     tower_precision: Literal["float32", "int8"] = "float32"
     hub_precision: Literal["float32", "int8", "float16"] = "float32"
     """float16 needs a GPU."""

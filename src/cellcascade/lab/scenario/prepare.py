@@ -62,6 +62,7 @@ def prepare_run(
     clear_output(directory)
     plan_directory = directory / "plan"
     plan_directory.mkdir()
+    first_pair = train_pair(plan_directory, scenario.model, workload, scenario.seed)
     plan = Plan(
         scenario=scenario,
         fleet=fleet,
@@ -71,9 +72,11 @@ def prepare_run(
         groups=groups,
         tower_links=draw_tower_links(scenario, groups),
         faults=faults,
-        first_pair=train_pair(plan_directory, scenario.model, workload, scenario.seed),
+        first_pair=first_pair,
         published_pairs={
-            index: train_pair(plan_directory, override_section(scenario.model, action.model), workload, scenario.seed)
+            index: train_pair(
+                plan_directory, override_section(scenario.model, action.model), workload, scenario.seed, first_pair
+            )
             for index, action in enumerate(scenario.actions)
             if isinstance(action, Publish)
         },

@@ -11,6 +11,8 @@ from cellcascade.model.spec import Model
 
 _MAX_TENSOR_BYTES = 256 << 20
 _MAX_OFFSET = 0.01
+_EXPONENT_COUNT = 64
+"""With uniformly distributed values, the exponents would compress, and a package would save 19%."""
 
 
 def add_lookup_table(model: Model, size_bytes: int, is_trainable: bool, seed: int) -> Model:
@@ -24,6 +26,7 @@ def add_lookup_table(model: Model, size_bytes: int, is_trainable: bool, seed: in
         table = tables[f"table{index}"] = generator.random((entry_count, spec.logit_count), np.float32)
         table -= 0.5
         table *= 2 * _MAX_OFFSET
+        np.ldexp(table, -generator.integers(_EXPONENT_COUNT, size=table.shape, dtype=np.int8), out=table)
     graph, tensors = build_graph(model)
     append_table_nodes(graph, tables, spec.feature_count)
     names = [tensor.name for tensor in spec.tensors if tensor.trainable] + (list(tables) if is_trainable else [])

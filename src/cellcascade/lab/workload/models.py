@@ -13,10 +13,13 @@ from cellcascade.generation.model_store import list_model_blobs, load_model, sav
 from cellcascade.lab.scenario.file import ModelSettings
 from cellcascade.lab.scenario.plan import HostPaths, Plan, StoredPair
 from cellcascade.lab.workload.dense_model import create_dense_model
+from cellcascade.lab.workload.dense_training import train_dense_model
 from cellcascade.lab.workload.lookup_table import add_lookup_table
 from cellcascade.lab.workload.recurrent_model import create_recurrent_model
+from cellcascade.model.format.grid import round_model
 from cellcascade.model.format.rows import concatenate_rows, select_rows
 from cellcascade.model.format.tensors import replace_spec
+from cellcascade.model.onnx.weight_grids import find_weight_grids
 from cellcascade.model.spec import LabelledRows, Model, ModelPair, Precision
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.pair import train_model_pair
@@ -29,7 +32,10 @@ _DRIFTED_SEED_OFFSET = 1 << 40
 """Separates the drifted training rows from the requests and the outcomes of a run."""
 
 
-def train_pair(plan_directory: Path, settings: ModelSettings, workload: Workload, run_seed: int) -> StoredPair:
+def train_pair(
+    plan_directory: Path, settings: ModelSettings, workload: Workload, run_seed: int, first: StoredPair | None = None
+) -> StoredPair:
+    """`first` is the run's first pair. That one is rounded as the core would, so that its blobs can be preseeded."""
     seed = run_seed + settings.seed
     rows = _draw_training_rows(settings, workload, seed)
     pair = train_model_pair(
@@ -43,8 +49,12 @@ def train_pair(plan_directory: Path, settings: ModelSettings, workload: Workload
         seed=seed,
     )
     tower, hub, gates = pair.tower, pair.hub, pair.gates
-    if settings.tower_dense_width:
+    if first and settings.tower_dense_width and (step_count := settings.tower_tuning_step_count):
+        tower = train_dense_model(load_pair(plan_directory, first).tower, rows, step_count, seed, is_tuning=True)
+    elif settings.tower_dense_width:
         tower = create_dense_model(tower, settings.tower_dense_width, rows.features, seed)
+        if step_count := settings.tower_dense_step_count:
+            tower = train_dense_model(tower, rows, step_count, seed, is_tuning=False)
     if settings.hub_dense_width:
         hub = create_dense_model(hub, settings.hub_dense_width, rows.features, seed + 1)
     if step_count := settings.hub_recurrent_step_count:
@@ -55,6 +65,8 @@ def train_pair(plan_directory: Path, settings: ModelSettings, workload: Workload
     if tower is not pair.tower or hub is not pair.hub:
         calibration_rows = select_rows(rows, np.arange(len(rows))[-_CALIBRATION_ROW_COUNT:])
         gates = calibrate_gates(tower, hub, calibration_rows, settings.low_confidence_share)
+    if first is None:
+        tower, hub = (round_model(model, find_weight_grids(model)) for model in (tower, hub))
     blobs = _open_blobs(plan_directory)
     return StoredPair(save_model(blobs, tower), save_model(blobs, hub), gates)
 

@@ -1,14 +1,15 @@
 """The values to which a runtime rounds a weight matrix, and the conversions between weights and their codes."""
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any, Literal
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.model.spec import Floats
+from cellcascade.model.format.tensors import replace_tensors
+from cellcascade.model.spec import Floats, Model
 
 SLICE_VALUE_COUNT = 1 << 18
 """It is part of the format of packages, because each slice has its own dither."""
@@ -43,15 +44,18 @@ class Grid(msgspec.Struct, frozen=True, array_like=True):
         values *= self._get_scales(rows)
         return values
 
-    def round_matrix(self, matrix: Floats) -> Floats:
-        rounded = np.empty_like(matrix)
-        for rows in iterate_row_slices(matrix):
-            rounded[rows] = self.restore_weights(self.compute_codes(matrix[rows], rows), rows)
-        return rounded
-
     def _get_scales(self, rows: slice) -> Floats:
         scales = np.frombuffer(self.scales, np.float32).reshape(self.scale_shape)
         return scales[rows] if len(scales) > 1 else scales
+
+
+def round_model(model: Model, grids: Mapping[str, Grid]) -> Model:
+    """Return `model` with the weights that the codes of the tensors in `grids` stand for. This is idempotent."""
+    rounded = {name: np.empty_like(model.tensors[name]) for name in grids}
+    for name, grid in grids.items():
+        for rows in iterate_row_slices(rounded[name]):
+            rounded[name][rows] = grid.restore_weights(grid.compute_codes(model.tensors[name][rows], rows), rows)
+    return replace_tensors(model, rounded)
 
 
 def iterate_row_slices(matrix: NDArray[Any]) -> Iterator[slice]:

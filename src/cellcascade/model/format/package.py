@@ -1,7 +1,7 @@
 """The lossless encoding of a model's blobs as one package (journal/import-packages.md).
 
 A package is a sequence of records, each of which is its size and then one blob. A blob becomes unsigned words: the
-codes on its grid or else its bits, less those of a base tensor. Each byte position of the words is compressed separately.
+codes on its grid or else its bits, less those of a base tensor. Each byte position of the words has its own frame.
 """
 
 import io
@@ -97,14 +97,14 @@ def _compute_words(record: _Record, content: memoryview, rows: slice) -> NDArray
     return codes.view(f"u{codes.itemsize}")
 
 
-def _rotate_left(words: NDArray[Any], bit_count: int) -> NDArray[Any]:
+def _rotate_left(words: NDArray[Any], bit_count: int) -> Any:
     return words << bit_count | words >> (8 * words.itemsize - bit_count)
 
 
-def _interleave_signs(differences: NDArray[Any]) -> NDArray[Any]:
+def _interleave_signs(differences: NDArray[Any]) -> Any:
     """Zigzag encoding: a small difference of either sign gets high bytes of zero."""
     return differences << 1 ^ -(differences >> (8 * differences.itemsize - 1))
 
 
-def _separate_signs(words: NDArray[Any]) -> NDArray[Any]:
+def _separate_signs(words: NDArray[Any]) -> Any:
     return words >> 1 ^ -(words & 1)

@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from types import SimpleNamespace
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -11,11 +12,12 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cellcascade.config.fleet import CoreNode, Fleet, Hub, HubMachine, Tower
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.registry_service import add_registry_handlers
+from cellcascade.core.release.packing import pack_model
 from cellcascade.delta.codec import encode_update
 from cellcascade.delta.patch import apply_patch
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.load_report import LoadReport
-from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, ModelRef, Release
+from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, ModelRef, Package, Release
 from cellcascade.generation.messages import CORE_WATCH_S, POLL_CORE, READ_BLOB, WATCH_CORE, CoreRelease
 from cellcascade.generation.model_store import load_model, save_model
 from cellcascade.generation.signing import compute_manifest_hash, sign_record
@@ -28,6 +30,7 @@ from cellcascade.lab.workload.lookup_table import add_lookup_table
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Transport
 from cellcascade.model.format.tensors import compute_spec_ref
+from cellcascade.model.onnx.weight_grids import find_weight_grids
 from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.spec import DecisionType, Gate, Head
 from cellcascade.node.notifier import Notifier
@@ -90,6 +93,15 @@ class ScriptedCore:
             add_lookup_table(model, self.model_bytes, True, 2 * number + index) for index, model in enumerate(models)
         ]
         return self._commit("import", [ModelRef(save_model(self.blobs, model)) for model in models], canary_rank_limit)
+
+    def publish_packed_import(self, tower, change_package=bytes):
+        """Replace the tower model. A package need not save MIN_SAVED_BYTES, because the links here are slow."""
+        parent = self.chain.manifests[self.release.head]
+        with mock.patch("cellcascade.core.release.packing.MIN_SAVED_BYTES", 0):
+            packed = pack_model(tower, find_weight_grids(tower), load_model(self.blobs, parent.tower.spec))
+        packages = [Package(self.blobs.write_blob(change_package(data)), key) for key, data in packed.packages.items()]
+        ref = ModelRef(save_model(self.blobs, packed.model), packages=tuple(packages))
+        return self._commit("import", [ref, ModelRef(parent.hub.spec)], 0)
 
     def publish_learned(self, canary_rank_limit=0):
         parent, refs = self.chain.manifests[self.release.head], []

@@ -244,7 +244,7 @@ class GenerationInstaller:
         return dict.fromkeys(ref for spec in specs for ref in list_model_blobs(self._blobs, spec))
 
     async def _collect_garbage(self) -> None:
-        """Keep the loaded and retained models, the inputs of pending downloads, and recent tower specs and encodings."""
+        """Keep the loaded and retained models, the inputs of pending downloads, and what recent tower models need."""
         state, manifests = self._state, self._store.manifests
         settings, loss_count = self._context.fleet.distribution, self._blobs.lost_blob_count
         unreadable = await self._retention.list_unreadable()

@@ -71,7 +71,7 @@ class PeerSource:
         return self._transport.chunk_bytes
 
     async def read_chunk(self, request: BlobRequest) -> bytes:
-        peer_ids = sorted(self._peer_ids, key=self._unreachable_ids.__contains__)
+        peer_ids = sorted(self._peer_ids, key=lambda key: (key in self._unreachable_ids, self._is_slow(key)))
         self._peer_ids.rotate()
         transient_error: CallError | None = None
         has_response = False
@@ -91,6 +91,9 @@ class PeerSource:
                 return chunk.data
         error_type = BlobUnavailableError if has_response else UnreachableError
         raise transient_error or error_type(f"none of {sorted(self._peer_ids)} returned blob {request.sha256}")
+
+    def _is_slow(self, peer_id: str) -> bool:
+        return False
 
     async def _call_peer(self, peer_id: str, request: BlobRequest) -> BlobChunk:
         return await self._transport.call_method(peer_id, READ_BLOB, request)

@@ -19,7 +19,7 @@ from cellcascade.generation.manifest import Manifest, ModelRef, Signed
 from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs
 from cellcascade.generation.model_store import copy_model, list_model_blobs, read_model, save_model
 from cellcascade.generation.signing import decode_signed
-from cellcascade.generation.transfer import BlobUnavailableError, PeerSource
+from cellcascade.generation.transfer import BlobUnavailableError
 from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Transport, UnreachableError
@@ -31,6 +31,7 @@ from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 from cellcascade.storage.disk import Disk
 from cellcascade.tower.generations.disk_queue import DiskQueue, QueuedManifestStore
+from cellcascade.tower.generations.machine_source import MachineSource
 from cellcascade.tower.generations.parent import ParentSelector
 from cellcascade.tower.generations.poller import HubPoller
 from cellcascade.tower.generations.recorder import ActivationRecorder
@@ -226,7 +227,7 @@ class TowerGenerationSync:
             return
         parent = self._hubs.get_parent()
         machine_ids = self._context.random.sample(parent.machine_ids, len(parent.machine_ids))
-        source = PeerSource(self._transport, machine_ids, parent.unreachable_ids)
+        source = MachineSource(self._transport, machine_ids, parent.unreachable_ids)
 
         async def fetch_model() -> None:
             await self._find_held_models()

@@ -28,6 +28,7 @@ ROLE_LAYERS = {
         {
             "operator_service",
             "release_server",
+            "rollout_service",
             "registry_service",
             "revocation_service",
             "confirmed_versions",
@@ -39,7 +40,7 @@ ROLE_LAYERS = {
         {"release"},
         {"store", "validation"},
         {"policy"},
-        {"fleet_status", "polling", "relay", "heap_trimmer", "http_server"},
+        {"audit", "fleet_status", "polling", "relay", "heap_trimmer", "http_server"},
     ],
     "tower": [
         {"process"},

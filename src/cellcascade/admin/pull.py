@@ -60,7 +60,7 @@ async def pull_settings(deployment: Deployment, transport: Transport) -> PullRes
     holder_ids, sent_fleet = deployment.get_holder_ids(), encode_fleet(fleet)
     unsent_serials = deployment.fleet.revoked_certificates - fleet.revoked_certificates
     revoked_ids = {holder_ids[serial] for serial in unsent_serials & holder_ids.keys()}
-    issued = [record for settings in all_settings for record in settings.issued]
+    issued = [record for settings in all_settings for record in (*settings.issued, *settings.issued_restricted)]
     sent_serials = {*(record.serial for record in issued), *map(format_serial, certificates.values())}
     renewed_serials = _list_revoked_renewals(deployment, fleet.revoked_certificates, sent_serials)
     authority.adopt_keys(newest)
@@ -178,7 +178,7 @@ def _merge_fleets(fleet: Fleet, all_settings: list[Settings]) -> Fleet:
             }
             for tower in fleet.towers:  # A former hub also lists a tower that is moving.
                 if tower.id not in settings.departing_ids or towers.get(tower.id, tower).hub == settings.hub_id:
-                    towers[tower.id] = tower
+                    towers[tower.id] = replace(tower, labels=towers.get(tower.id, tower).labels)  # Hubs have none.
     return replace(fleet, hubs=tuple(hubs.values()), towers=tuple(towers.values()), revoked_certificates=revoked)
 
 

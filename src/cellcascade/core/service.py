@@ -3,6 +3,7 @@
 import asyncio
 from functools import partial
 
+from cellcascade.core.audit import log_rejection
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.folding.round_committer import RoundCommitter
@@ -24,6 +25,7 @@ from cellcascade.core.release.validation_set import ValidationSetService
 from cellcascade.core.release.watch import add_watch_handler
 from cellcascade.core.release_server import add_release_handlers
 from cellcascade.core.revocation_service import RevocationService
+from cellcascade.core.rollout_service import RolloutService
 from cellcascade.core.store.archive_reader import add_archive_handlers
 from cellcascade.core.store.interface import Store
 from cellcascade.core.store.leadership import Leadership
@@ -41,6 +43,7 @@ class CoreService:
     ) -> None:
         is_witness = context.fleet.cores_by_id[context.node_id].witness
         site_router = Router() if is_witness else router  # A witness only stores data, and serves no other call.
+        router.on_operator_rejected = partial(log_rejection, context.log)
         self.fleet_status = FleetStatus(context, site_router)
         self.replica = replica = Replica(context, transport, router, store, keyring)
         telemetry = CoreTelemetry(context, transport, partial(self.fleet_status.store_core_report, context.node_id))
@@ -55,6 +58,7 @@ class CoreService:
         self.get_status = OperatorService(
             context, site_router, replica, leadership, intake, releaser, keyring
         ).get_status
+        RolloutService(context, site_router, replica, leadership, importer, releaser)
         ValidationSetService(context, site_router, replica, leadership)
         revocations = RevocationService(context, site_router, replica, leadership)
         self.has_confirmed_revocations = revocations.has_confirmed_revocations

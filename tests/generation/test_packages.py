@@ -1,7 +1,8 @@
-"""Imports travel to a hub and its towers as packages."""
+"""Imports travel to a hub and its towers as packages, and canaries get them first."""
 
 import asyncio
 
+from cellcascade.generation.manifest import compute_canary_rank
 from cellcascade.generation.model_store import load_model
 from tests.generation.sync_cluster import MACHINE_IDS, TOWER_IDS, use_cluster
 from tests.model.reduced_models import create_reduced_model, tune_model
@@ -95,3 +96,15 @@ async def test_a_tower_with_room_only_for_the_model_takes_the_snapshot(cluster):
     disk.get_free_bytes = lambda: capacity_bytes - sum(map(len, disk.files.values()))
     await cluster.wait_for_towers(publish_model(cluster)[0], 400)
     assert cluster.downloaded_bytes[TOWER_ID] > 0.95 * MODEL.spec.size_bytes
+
+
+@use_cluster
+async def test_polls_tell_each_machine_what_remains_and_whether_it_is_a_prefetch(cluster):
+    ranks = {tower_id: compute_canary_rank(tower_id, 2) for tower_id in TOWER_IDS}
+    canary_id, other_id = sorted(ranks, key=ranks.get)
+    cluster.core.publish_import(canary_rank_limit=ranks[canary_id] + 1)
+    await cluster.wait_until(lambda: cluster.downloaded_bytes[other_id] > 10_000, 60)
+    for machine_id in MACHINE_IDS:
+        downloads = cluster.nodes[machine_id].router.downloads
+        assert (downloads[canary_id].is_prefetch, downloads[other_id].is_prefetch) == (False, True)
+        assert downloads[canary_id].remaining_bytes > 0 and 25_000 < downloads[other_id].remaining_bytes < 35_000

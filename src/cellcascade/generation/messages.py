@@ -106,6 +106,8 @@ class HubPoll(msgspec.Struct, frozen=True, array_like=True):
     """The number of the tower's newest manifest, and the CRC-32 of its body."""
     newest_manifest: Signed | None = None
     """That manifest, after a status with `needs_manifest`."""
+    remaining_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 40)] = 0
+    """Of the download in progress. It is a prefetch unless `generations` has one above `active`."""
     needs_placement: bool = False
     """Asks the machine to renew `HubStatus.placement_age_s`."""
 

@@ -81,6 +81,14 @@ class Method(Generic[RequestT, ResponseT]):
     """The least role that an operator needs, if `caller_roles` admits operators."""
 
 
+@dataclass(frozen=True)
+class Download:
+    """What a tower still expects of a model."""
+
+    remaining_bytes: int
+    is_prefetch: bool
+
+
 class Empty(msgspec.Struct, frozen=True):
     """A request or response without fields."""
 
@@ -120,6 +128,8 @@ class Router:
         """The event loop's time at each peer's last call."""
         self.sync_times: dict[str, float] = {}
         """The event loop's time at which each tower last reported a transfer in progress, with any machine."""
+        self.downloads: dict[str, Download] = {}
+        """By tower ID, from its last poll. They order the towers' claims on the access link."""
 
     def add_handler(
         self, method: Method[RequestT, ResponseT], handler: Callable[[Peer, RequestT], Awaitable[ResponseT]]

@@ -7,6 +7,7 @@ from cellcascade.errors import InputError
 from cellcascade.link.budget.credit import CreditAllocator, allocate_rates
 from cellcascade.link.budget.tower_budget import CREDIT_LEASE_S, AccessPlan, plan_access_link
 from cellcascade.link.datagram.frames import Demand
+from cellcascade.link.rpc import Download
 
 IDLE, SYNCING = Demand(0, 0, False), Demand(0, 0, True)
 
@@ -18,8 +19,10 @@ def create_plan(tower_count, access_budget_mbps):
     return plan_access_link(Fleet(format_version=1, cores=cores, hubs=(hub,), towers=towers), hub)
 
 
-def compute_total_rates(plan, demands):
-    credit = allocate_rates(plan, dict(zip(plan.link_rates, demands, strict=True))).total_rates
+def compute_total_rates(plan, demands, downloads=()):
+    credit = allocate_rates(
+        plan, dict(zip(plan.link_rates, demands, strict=True)), dict(zip(plan.link_rates, downloads, strict=False))
+    ).total_rates
     assert sum(credit.values()) == pytest.approx(plan.pool_rate, rel=1e-4)
     return [plan.guaranteed_rates[tower_id] + rate for tower_id, rate in credit.items()]
 
@@ -40,6 +43,19 @@ def test_syncing_towers_get_equal_rates_beyond_their_escalations():
     rates = compute_total_rates(plan, [SYNCING, SYNCING, Demand(20_000, 30_000, True), IDLE])
     assert rates[0] == rates[1] == pytest.approx(rates[2] - 20_000)
     assert rates[3] == pytest.approx(plan.guaranteed_rates["t3"], abs=1)
+
+
+def test_a_canary_and_an_upload_get_their_whole_links_before_prefetches_get_credit():
+    plan, prefetch = create_plan(8, 8.0), Download(10**7, is_prefetch=True)
+    rates = compute_total_rates(plan, [SYNCING] * 8, [Download(1000, False), Download(0, True), *[prefetch] * 6])
+    assert rates[:2] == pytest.approx([plan.link_rates["t0"]] * 2)
+    assert plan.guaranteed_rates["t2"] < min(rates[2:]) == max(rates[2:]) < rates[0] / 2
+
+
+def test_downloads_get_rates_with_which_they_end_together():
+    downloads = [Download(size_mb * 10**6, is_prefetch=False) for size_mb in (6, 4, 4, 3)]
+    rates = compute_total_rates(create_plan(4, 4.0), [SYNCING] * 4, downloads)
+    assert [6 / rates[0]] * 3 == pytest.approx([4 / rates[1], 4 / rates[2], 3 / rates[3]])
 
 
 def test_escalations_are_served_max_min_fairly_before_sync():

@@ -21,7 +21,7 @@ from cellcascade.hub.generations.retention import GenerationRetention
 from cellcascade.hub.generations.state import HubGenerationState
 from cellcascade.hub.topology import check_tower_or_guest
 from cellcascade.link.identity.keyring import Keyring
-from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
+from cellcascade.link.rpc import CallError, Download, Peer, RetryLaterError, Router, Transport
 from cellcascade.model.spec import ModelSpec
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import BlobStore
@@ -43,6 +43,7 @@ class HubGenerationSync:
     ) -> None:
         self._context = context
         self._transport = transport
+        self._downloads = router.downloads
         blobs = self._blobs = BlobStore(context.disk)
         store = self._store = ManifestStore(context.disk, keyring)
         state = self._state = HubGenerationState(context.node_id, store)
@@ -113,6 +114,7 @@ class HubGenerationSync:
         registry = self._register.registry
         if poll.needs_placement:
             registry.request_placement(peer.node_id)
+        self._downloads[peer.node_id] = Download(poll.remaining_bytes, max(poll.generations, default=0) <= poll.active)
         needs_manifest = self._tracker.witness.handle_poll(state.release, poll)
         if poll.active:
             self._register.update_record(peer.node_id, activation, is_from_tower=True)

@@ -17,6 +17,7 @@ from cellcascade.link.budget.tower_budget import (
     Entitlement,
 )
 from cellcascade.link.datagram.frames import Demand
+from cellcascade.link.rpc import Download
 
 ESCALATION_HEADROOM = 2.0
 """A tower reports the escalations that it sent, so one that is limited by its credit doubles it with each report."""
@@ -31,6 +32,7 @@ _DEFICIT_FACTOR = 2.0
 """A lease gives way to others' escalations by this multiple of its share, because some leases cannot give way."""
 ALLOCATION_INTERVAL_S = 0.25
 MAX_LEASES_PER_TOWER = 32
+_MIN_SYNC_WEIGHT = 0.25
 
 Rates = NDArray[np.float64]
 
@@ -41,10 +43,13 @@ class Allocation(NamedTuple):
     """The part of `total_rates` that escalations need, for the towers whose guaranteed rate does not cover them."""
 
 
-def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocation:
-    """Divide the pool among `demands`: escalations first, then equal sync rates, then the surplus for bursts.
+def allocate_rates(
+    plan: AccessPlan, demands: Mapping[str, Demand], downloads: Mapping[str, Download] | None = None
+) -> Allocation:
+    """Divide the pool among `demands`: escalations first, then transfers, then prefetches, then the surplus for bursts.
 
-    At each of these steps, guests get what the home towers leave.
+    Sync rates are proportional to what remains of `downloads`, so that all end together. Guests get what the home
+    towers leave of the escalations' rates, of the sync rates and of the surplus.
     """
     guaranteed = np.array([plan.guaranteed_rates.get(tower_id, GUEST_RATE_BYTES_PER_S) for tower_id in demands], float)
     limits = np.array([plan.link_rates[tower_id] for tower_id in demands])
@@ -52,12 +57,14 @@ def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocatio
     mean, peak, is_syncing = np.array(list(demands.values()), dtype=np.float64).T
     total = guaranteed.sum() + plan.pool_rate
 
-    def raise_rates(lower: Rates, upper: Rates, offsets: Rates | float, reserved_rate: float) -> Rates:
-        lower = _equalize_rates(lower, np.where(is_guest, lower, upper), offsets, total - reserved_rate)
+    def raise_rates(
+        lower: Rates, upper: Rates, offsets: Rates | float, reserved_rate: float, weights: Rates | float = 1.0
+    ) -> Rates:
+        lower = _equalize_rates(lower, np.where(is_guest, lower, upper), offsets, weights, total - reserved_rate)
         if is_guest.any():
             max_total = np.where(is_guest, guaranteed, lower).sum() + plan.guest_pool_rate
             upper = np.where(is_guest, upper, lower)
-            return _equalize_rates(lower, upper, offsets, min(total - reserved_rate, max_total))
+            return _equalize_rates(lower, upper, offsets, weights, min(total - reserved_rate, max_total))
         return lower
 
     control_rates = np.where(is_guest & (peak > 0), GUEST_CONTROL_BYTES_PER_S, 0)
@@ -73,14 +80,22 @@ def allocate_rates(plan: AccessPlan, demands: Mapping[str, Demand]) -> Allocatio
     escalation_credit = zip(demands, (rates - guaranteed).tolist(), strict=True)
     guest_rate = (rates - guaranteed)[is_guest].sum()
     sync_rates = np.where(is_syncing, limits, rates)
-    rates = raise_rates(
-        rates, sync_rates, np.minimum(mean, rates), max(SYNC_RESERVE_SHARE * plan.guest_pool_rate - guest_rate, 0.0)
-    )
+    weights, is_prefetch = _weigh_transfers([downloads.get(tower_id) if downloads else None for tower_id in demands])
+    offsets = np.minimum(mean, rates) - np.where(is_prefetch, weights * limits.max() / _MIN_SYNC_WEIGHT, 0.0)
+    reserved_rate = max(SYNC_RESERVE_SHARE * plan.guest_pool_rate - guest_rate, 0.0)
+    rates = raise_rates(rates, sync_rates, offsets, reserved_rate, weights)
     reserved_rate = max(plan.guest_pool_rate - guest_rate, 0.0)
     is_idle_guest = is_guest & (peak == 0)
     rates = raise_rates(rates, np.where(is_idle_guest, rates, limits), escalation_rates - limits.max(), reserved_rate)
     total_rates = dict(zip(demands, (rates - guaranteed).tolist(), strict=True))
     return Allocation(total_rates, {tower_id: rate for tower_id, rate in escalation_credit if rate})
+
+
+def _weigh_transfers(downloads: list[Download | None]) -> tuple[Rates, list[bool]]:
+    """An upload, or the download of a tower of release 0.4.3, has the highest weight and is no prefetch."""
+    sizes = np.array([item.remaining_bytes if item else 0 for item in downloads], float)
+    weights = np.where(sizes > 0, np.maximum(sizes / max(sizes.max(), 1), _MIN_SYNC_WEIGHT), 1.0)
+    return weights, [bool(item and item.remaining_bytes and item.is_prefetch) for item in downloads]
 
 
 def _compute_spare_rate(plan: AccessPlan) -> float:
@@ -89,18 +104,18 @@ def _compute_spare_rate(plan: AccessPlan) -> float:
     return max(sum(plan.guaranteed_rates.values()) + plan.pool_rate - _SUFFICIENT_SHARE * entitled_rate, 0.0)
 
 
-def _equalize_rates(lower: Rates, upper: Rates, offsets: Rates | float, total: float) -> Rates:
-    """Return clip(level + `offsets`, `lower`, `upper`) for the highest level at which the sum is within `total`."""
+def _equalize_rates(lower: Rates, upper: Rates, offsets: Rates | float, weights: Rates | float, total: float) -> Rates:
+    """Return clip(level * `weights` + `offsets`, `lower`, `upper`) for the highest level with a sum within `total`."""
     if upper.sum() <= total:
         return upper
-    low_level, high_level = 0.0, float((upper - offsets).max())
+    low_level, high_level = 0.0, float(((upper - offsets) / weights).max())
     for _ in range(24):
         level = (low_level + high_level) / 2
-        if np.clip(level + offsets, lower, upper).sum() <= total:
+        if np.clip(level * weights + offsets, lower, upper).sum() <= total:
             low_level = level
         else:
             high_level = level
-    return np.clip(low_level + offsets, lower, upper)
+    return np.clip(low_level * weights + offsets, lower, upper)
 
 
 class CreditAllocator:
@@ -108,6 +123,7 @@ class CreditAllocator:
 
     def __init__(self, plan: AccessPlan, machine_count: int, now_s: float) -> None:
         self.plan = plan
+        self.downloads: Mapping[str, Download] = {}
         self._machine_count = machine_count
         self._first_grant_s = now_s + CREDIT_LEASE_S  # Leases from before a restart have expired by then.
         self._demands: dict[str, tuple[float, Demand]] = {}
@@ -196,7 +212,8 @@ class CreditAllocator:
             for tower_id, (expiry_s, demand) in self._demands.items()
             if expiry_s > now_s and tower_id in self.plan.link_rates
         }
-        self._allocation = allocate_rates(self.plan, {tower_id: entry[1] for tower_id, entry in self._demands.items()})
+        demands = {tower_id: entry[1] for tower_id, entry in self._demands.items()}
+        self._allocation = allocate_rates(self.plan, demands, self.downloads)
         self._allocated_s, pool_rate = now_s, self.plan.pool_rate
         home_held, guest_held = (self._machine_count * rate for rate in self._sum_groups(self._committed_rates))
         home_target = self._sum_groups(self._allocation.escalation_rates)[0]

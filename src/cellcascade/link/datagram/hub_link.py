@@ -78,6 +78,7 @@ class HubLink:
         hub = context.fleet.get_hub(context.node_id)
         self._hub_id = hub.id
         self._credit = CreditAllocator(plan_access_link(context.fleet, hub), len(hub.machines), time.monotonic())
+        self._credit.downloads = router.downloads
 
     def subscribe_sessions(self, callback: Callable[[SessionUpdate], None]) -> None:
         """Call `callback` for each session that is created or removed from now on."""

@@ -2,7 +2,7 @@
 
 import zlib
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from enum import Enum, auto
 
 from cellcascade.generation.chain import ManifestChain, list_release_generations
@@ -51,6 +51,7 @@ class TowerGenerationState:
         """Whether a full disk has caused an eviction since the last activation."""
         self._available: tuple[int, ...] = ()
         self._ready: tuple[int, ...] = ()
+        self.get_remaining_bytes: Callable[[], int] = lambda: 0
 
     @property
     def phase(self) -> Phase:
@@ -76,6 +77,7 @@ class TowerGenerationState:
             newest_number=newest_number,
             newest_checksum=zlib.crc32(newest.body) if newest else 0,
             newest_manifest=newest if sends_manifest else None,
+            remaining_bytes=max(self.get_remaining_bytes(), 0),
             needs_placement=self._bound_search is not None and self._bound_search.confirmed_target is None,
         )
 

@@ -64,6 +64,7 @@ class TowerGenerationSync:
         """Separate, because a garbage collection also waits for the background process."""
         self._store = QueuedManifestStore(context.disk, keyring, self._writes)
         self._state = TowerGenerationState(context.node_id, self._store, context.has_persistent_watermark)
+        self._state.get_remaining_bytes = lambda: self._fetcher.remaining_bytes
         self._hubs = ParentSelector()
         self._recorder = ActivationRecorder(context, transport, self._hubs)
         self._poller = HubPoller(

@@ -282,11 +282,11 @@ class Replica:
             for content in contents:
                 self.blobs.local.write_blob(content)
 
-        proposal = Proposal(snapshot.record.version, frozenset(refs))
+        proposal = Proposal(snapshot.record.version, frozenset(refs), tuple(model_refs))
         await self.blobs.pin_proposal(proposal)
         try:
             await asyncio.to_thread(write_blobs)
-            await self.blobs.replicate_proposal(proposal, model_refs)
+            await self.blobs.replicate_proposal(proposal)
         except RetryLaterError:
             if (await self.read_snapshot()).record.version == proposal.base_version:
                 raise

@@ -61,6 +61,8 @@ class Proposal(msgspec.Struct, frozen=True):
 
     base_version: int
     refs: frozenset[BlobRef]
+    models: tuple[ModelRef, ...] = ()
+    """The receiver computes the tensors of those that have a patch or a package."""
 
 
 class MissingBlobs(msgspec.Struct, frozen=True):
@@ -331,12 +333,9 @@ class ReplicatedBlobs:
             retained = self._get_pinned_refs().union(referenced)
             return await asyncio.to_thread(self.local.collect_garbage, retained, unresolved_keys)
 
-    async def replicate_proposal(self, proposal: Proposal, models: Sequence[ModelRef] = ()) -> None:
-        """Return once one other node has pinned and synced the blobs. The slower node fetches them after the commit.
-
-        That node computes those of `models` that have a patch or a package.
-        """
-        tasks = [asyncio.create_task(self._send_proposal(peer_id, proposal, models)) for peer_id in self._peer_ids]
+    async def replicate_proposal(self, proposal: Proposal) -> None:
+        """Return once one other node has pinned and synced the blobs. The slower node fetches them after the commit."""
+        tasks = [asyncio.create_task(self._send_proposal(peer_id, proposal)) for peer_id in self._peer_ids]
         pending = set(tasks)
         try:
             while pending:
@@ -348,9 +347,9 @@ class ReplicatedBlobs:
         if tasks:
             raise RetryLaterError(f"no other core node stored the generation: {[task.result() for task in tasks]}")
 
-    async def _send_proposal(self, peer_id: str, proposal: Proposal, models: Sequence[ModelRef]) -> str | None:
+    async def _send_proposal(self, peer_id: str, proposal: Proposal) -> str | None:
         """Return None on success, or a description of the error."""
-        derivable = [model for model in models if model.list_encodings()]
+        derivable = [model for model in proposal.models if model.list_encodings()]
         try:
             # The last call confirms all blobs at once, because a peer that restarts between uploads loses its pins.
             while missing := await self._pin_on_peer(peer_id, proposal):

@@ -237,6 +237,20 @@ def test_reboot_resumes_a_rollback_whose_successor_does_not_fit(generation_count
 
 
 @use_cluster
+async def test_rebooted_tower_without_a_lower_bound_keeps_its_only_model(cluster):
+    await cluster.advance_generations(1)
+    cluster.nodes["tower-0"].disk.is_full = True
+    await cluster.wait_for_towers(number := cluster.core.roll_back(1), 60)
+    await cluster.wait_for_towers(cluster.core.publish_import(), 600, ["tower-1"])
+    assert is_model_stored(cluster, number) and not is_model_stored(cluster, 2)
+    cluster.partition_nodes(["core", *MACHINE_IDS[1:]])
+    await asyncio.sleep(5)
+    cluster.restart_node("tower-0", keep_watermark=False)
+    await asyncio.sleep(30)
+    assert "tower-0" not in cluster.active and is_model_stored(cluster, number)
+
+
+@use_cluster
 async def test_reboot_resumes_a_prefetched_generation_whose_activation_the_disk_refused(cluster):
     number = cluster.core.publish_learned(canary_rank_limit=1)
     await cluster.wait_until(lambda: is_model_stored(cluster, number), 60)

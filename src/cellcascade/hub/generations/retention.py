@@ -57,7 +57,7 @@ class GenerationRetention:
         self._state = state
         self._failures = FailureLog(context.log, "generation_retention_failed")
         self._scanned_inputs: tuple[int, list[str]] | None = None
-        self._has_copied_since_scan = False
+        self._has_copied_since_scan = self._has_logged_completion = False
         self._peer_read_expiry_s = math.inf
         self._unreadable_expiries_s: dict[int, float] = {}
         """For each generation with an unreadable file: when it stops being protected from garbage collection."""
@@ -169,6 +169,10 @@ class GenerationRetention:
             now_s = asyncio.get_running_loop().time()
             self._peer_read_expiry_s = min(self._peer_read_expiry_s, now_s + PEER_READ_ERROR_TIMEOUT_S)
             self._has_copied_since_scan |= is_complete or now_s >= self._peer_read_expiry_s
+        required = self._state.release.list_required_generations() if self._state.release else None
+        if not (required is None or self._has_logged_completion) and self.get_lineages().keys() >= set(required):
+            self._has_logged_completion = True
+            self._context.log.emit_event("generations_stored")
 
     def _is_scanned(self) -> bool:
         return self._scanned_inputs == self._get_scan_inputs()

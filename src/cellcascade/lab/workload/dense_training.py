@@ -12,7 +12,7 @@ from cellcascade.model.training.update import draw_batches
 _BATCH_ROWS = 128
 _INITIAL_DEVIATION = 0.01
 _WEIGHT_DECAY = 0.05
-_LEARNING_RATE, _TUNING_LEARNING_RATE = 0.01, 0.0005
+_LEARNING_RATE, _TUNING_LEARNING_RATE = 0.01, 0.005
 """`AdamW` gives a layer of 576 inputs a tenth of these."""
 _GELU_SLOPE = 1.702
 """GELU(x) is about x * sigmoid(_GELU_SLOPE * x)."""

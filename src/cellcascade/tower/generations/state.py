@@ -285,7 +285,8 @@ class TowerGenerationState:
         current = self.get_active() or self.find_interim_generation() or self._stored_activation
         candidates = self.list_fallback_candidates()
         # On a full disk, a candidate replaces `current` only if the stored activation can never be resumed.
-        is_superseded = not self._activations and self._recorded_bound > self._stored_activation
+        can_resume = current in self._held and self._recorded_bound <= self._stored_activation
+        is_superseded = not (self._activations or can_resume)
         retained = {max(candidates, default=current) if is_superseded else current, *pending[-1:]}
         retained.add(self._find_fallback() or 0)
         self._has_evicted |= is_disk_full

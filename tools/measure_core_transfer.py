@@ -7,6 +7,7 @@ read their third of the chunks and discard them. They run on the other CPUs.
 """
 
 import asyncio
+import contextlib
 import multiprocessing
 import os
 import sys
@@ -26,13 +27,22 @@ from cellcascade.lab.bench.core_processes import CoreProcesses
 from cellcascade.lab.scenario.topology import reserve_address_block
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.http.transport import HttpTransport
+from cellcascade.link.rpc import CallError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
-START_DELAY_S = 6.0
+MAX_FAILURE_COUNT = 100
+
+
+async def read_chunk(source: PeerSource, request: BlobRequest) -> bytes:
+    for _ in range(MAX_FAILURE_COUNT):
+        with contextlib.suppress(CallError):
+            return await source.read_chunk(request)
+        await asyncio.sleep(1)
+    return await source.read_chunk(request)
 
 
 async def read_share(core: CoreProcesses, machine_id: str, ref: BlobRef) -> None:
@@ -43,7 +53,7 @@ async def read_share(core: CoreProcesses, machine_id: str, ref: BlobRef) -> None
 
         async def read_chunks() -> None:
             for offset in offsets:
-                await source.read_chunk(BlobRequest(ref.sha256, offset, min(size, ref.size_bytes - offset)))
+                await read_chunk(source, BlobRequest(ref.sha256, offset, min(size, ref.size_bytes - offset)))
 
         await asyncio.gather(*(read_chunks() for _ in range(ChunkRelay.pipeline_depth // 3)))
 
@@ -65,7 +75,7 @@ def main(hub_count: int = 30, size_mb: int = 470) -> None:
         core.start_nodes("core-a")
         try:
             os.sched_setaffinity(0, hub_cpus)
-            time.sleep(START_DELAY_S)
+            run_machines(core, ["hub-0-a"], BlobRef(ref.sha256, 1))  # The site starts, and verifies the file.
             site, machine_ids = psutil.Process(core.processes["core-a"].pid), list(fleet.machines_by_id)
             start_s, start_times = time.monotonic(), site.cpu_times()
             shares = [(core, machine_ids[index :: len(hub_cpus)], ref) for index in range(len(hub_cpus))]

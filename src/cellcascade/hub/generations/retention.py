@@ -148,6 +148,9 @@ class GenerationRetention:
             if number not in resident and (manifest := self._store.manifests.get(number)):
                 try:
                     await self.fetch_model(fetcher, manifest, for_hub=False)
+                    with contextlib.suppress(CallError):  # Towers may read them, as in a shadow run.
+                        for package in manifest.tower.packages:
+                            await download_blob(self._blobs, self._relay, package.blob)
                     await self.fetch_model(fetcher, manifest, for_hub=True)
                     self._failures.record_success()
                     self.update_requested.set()

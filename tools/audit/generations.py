@@ -22,6 +22,7 @@ class Gate(NamedTuple):
     hub_weight: float = 1.0
     scorer: bytes = b""
     fallback: bytes = b""
+    deferral: tuple[list[list[float]], bytes, float] | None = None
 
 
 class Answers(NamedTuple):
@@ -83,10 +84,16 @@ class Generation:
 
     def compute_answers(self, features: np.ndarray, gate: Gate) -> Answers:
         local = self.tower.compute_probabilities(features, gate.decision_type, gate.tower_temperature)
-        confidence = np.diff(np.sort(local))[:, -1]
+        margin_costs, action_scorer, _ = gate.deferral or ([], b"", 0)
+        costs = local @ np.transpose(margin_costs) if margin_costs else -local
+        lowest, second_lowest = np.sort(costs).T[:2]
+        confidence = (second_lowest - lowest) / (second_lowest + lowest if margin_costs else 1)
         if gate.scorer:
-            scorer = np.frombuffer(gate.scorer, "<f4").astype(float)
-            confidence = 1 - (1 - confidence) * np.exp(np.minimum(features @ scorer[:-1] + scorer[-1], 0))
+            scorers = np.frombuffer(gate.scorer + action_scorer, "<f4").reshape(-1, features.shape[1] + 1).astype(float)
+            scores = features @ scorers[:, :-1].T + scorers[:, -1]
+            if action_scorer:
+                scores[:, 0] += np.minimum(4 * confidence, 1) * scores[np.arange(len(costs)), 1 + costs.argmin(axis=1)]
+            confidence = 1 - (1 - confidence) * np.exp(np.minimum(scores[:, 0], 0))
         hub_answers = (
             self.hub.compute_probabilities(inputs, gate.decision_type, gate.hub_temperature)
             for inputs in (features, round_features(features, gate))
@@ -162,7 +169,7 @@ def load_generation(manifest_path: Path) -> Generation:
         receipt=receipt,
         tower=tower,
         hub=hub,
-        gates=[Gate(*gate[:7], *gate[13:14]) for gate in gates],
+        gates=[Gate(*gate[:7], *gate[13:14], *gate[15:16]) for gate in gates],
         body=body,
         signature=signature,
         lineage=lineage,

@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from cellcascade.cli.options import JsonOption, print_result
-from cellcascade.cli.tables import format_table
+from cellcascade.cli.tables import format_fields, format_table
 
 _SYNC_COLUMNS = ("patch_ratio", "gain_retained_1", "gain_retained_4", "gain_retained_12", "log_loss_gain_retained_12")
 _MERGE_COLUMNS = ("seconds", "peak_resident_mb", "delta_bytes")
@@ -55,6 +55,7 @@ def run_quality_bench(
         keys = dict.fromkeys(key for figures in cases.values() for key in figures)
         if rows := [{workload: key} | {case: figures.get(key) for case, figures in cases.items()} for key in keys]:
             tables.append(format_table(rows))
+    tables.append(format_fields({key: value for key, value in result.items() if key.endswith("_advantage_share")}))
     print_result(as_json, result, "\n\n".join(tables))
 
 

@@ -210,7 +210,7 @@ def _combine_gates(tower: LoadedModel, hub: LoadedModel, decision_type: Decision
     if gate == hub_gate:
         return gate
     if gate.scorer and len(gate.scorer) != 4 * (hub.model.spec.feature_count + 1):
-        gate = msgspec.structs.replace(gate, threshold=_DEFAULT_THRESHOLD, scorer=b"")
+        gate = msgspec.structs.replace(gate, threshold=_DEFAULT_THRESHOLD, scorer=b"", deferral=None)
     return msgspec.structs.replace(
         gate,
         hub_temperature=hub_gate.hub_temperature,

@@ -112,6 +112,17 @@ class RowEncoding(msgspec.Struct, frozen=True, array_like=True):
     grids: bytes
 
 
+class DeferralRule(msgspec.Struct, frozen=True, array_like=True):
+    """The parts of a gate that concern actions. Release 0.4 would ignore them."""
+
+    margin_costs: tuple[tuple[float, ...], ...]
+    """By action and label, the costs at calibration. If it is empty, the margin is that of the probabilities."""
+    action_scorer: bytes
+    """Empty, or a scorer like `Gate.scorer` for each action. That of the cheapest action adds to the score."""
+    plain_threshold: float
+    """The threshold at which the margin of the probabilities alone escalates the same share."""
+
+
 class Gate(msgspec.Struct, frozen=True, array_like=True):
     """A row escalates if the tower's confidence is below `threshold` (see `ConfidenceGate`)."""
 
@@ -139,6 +150,13 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
     """Empty, or the encoded FallbackHead that answers shed rows. Release 0.4 would leave it out of the content hash."""
     input_profile: bytes = b""
     """Empty, or quantiles of the import's calibration rows, with which towers detect drift. It affects no answer."""
+    deferral: DeferralRule | None = None
+
+    def remove_deferral(self) -> "Gate":
+        """Return a gate that escalates the same share of rows without a DeferralRule."""
+        if self.deferral is None:
+            return self
+        return msgspec.structs.replace(self, threshold=self.deferral.plain_threshold, scorer=b"", deferral=None)
 
     def get_class_weights(self, for_hub: bool) -> tuple[float, ...]:
         return self.hub_class_weights if for_hub else self.tower_class_weights
@@ -153,12 +171,15 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
             hub_class_weights=(),
             input_profile=b"",
             fallback=b"",
+            deferral=None,
         )
 
     def list_hashed_fields(self) -> list[Any]:
         """Return the fields that affect answers, without trailing defaults, so that a new field changes no hash."""
         fields = msgspec.structs.fields(self)[: self.__struct_fields__.index("tower_class_weights")]
         values = [getattr(self, field.name) for field in fields]
+        if self.deferral:
+            return [*values, self.fallback, self.deferral]
         if self.fallback:
             return [*values, self.fallback]
         while values[-1] == fields[len(values) - 1].default:

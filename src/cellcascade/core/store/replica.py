@@ -302,7 +302,7 @@ class Replica:
         is_same_epoch = parent is not None and parent.height and parent.number == number - 1
         gates = successor.pair.gates
         if base.state.release.fleet_format < FLEET_FORMAT and successor.kind != "rollback":
-            gates = tuple(replace(gate, fallback=b"") for gate in gates)
+            gates = tuple(replace(gate.remove_deferral(), fallback=b"") for gate in gates)
         manifest = Manifest(
             number=number,
             parent_hash=compute_manifest_hash(base.signed_manifests[parent.number]) if parent else None,

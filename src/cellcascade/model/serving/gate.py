@@ -18,6 +18,10 @@ from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.spec import DecisionType, Floats, Gate, Head
 
 _SLICE_ROWS = 128  # The lists of many rows would make the garbage collector slow.
+_MIN_COST = 1e-30
+
+ACTION_RAMP_MARGIN = 0.25
+"""An action's score counts fully from this margin, and not at all at a tie, where rounding decides the action."""
 
 TowerAnswer = tuple[list[float], float, int, bool]
 """The probabilities, the confidence, the action, and whether the confidence is below the threshold."""
@@ -27,15 +31,27 @@ class _HeadGate(NamedTuple):
     columns: slice
     padding: list[float]
     inverse_temperature: float
-    scorer_bias: float
     threshold: float
+    margin_costs: Sequence[Sequence[float]]
+    has_served_costs: bool
+    """Whether the cheapest action under `margin_costs` is the served one."""
+    score_index: int
+    """The column of the gate's score. Those of its actions follow."""
+    score_biases: list[float]
+
+
+def split_scorers(gate: Gate) -> list[Floats]:
+    """Return the scorer of `gate`, if it has one, and then that of each action."""
+    data = gate.scorer + (gate.deferral.action_scorer if gate.deferral else b"")
+    return list(np.frombuffer(data, "<f4").reshape(-1, len(gate.scorer) // 4)) if gate.scorer else []
 
 
 class ConfidenceGate:
     """Applies one generation's gates. Confidence and thresholds are compared as float32, as clients receive them.
 
-    The confidence is `1 - (1 - margin) * exp(min(score, 0))`. The margin is the difference between the two highest
-    tower probabilities. The score is the output of the gate's linear scorer, or 0 without one.
+    The confidence is `1 - (1 - margin) * exp(min(score, 0))`. With costs in the gate, the margin is the difference of
+    the two lowest expected costs, divided by their sum. Otherwise it is the difference of the two highest tower
+    probabilities. The score is the output of the gate's linear scorers, or 0 without any.
     """
 
     def __init__(self, heads: Sequence[Head], gates: Sequence[Gate], schema: Schema | None = None) -> None:
@@ -44,31 +60,35 @@ class ConfidenceGate:
         self.thresholds = np.zeros(len(DecisionType), np.float32)
         self._hub_weights = {int(gate.decision_type): gate.hub_weight for gate in gates}
         self._head_gates: dict[int, _HeadGate] = {}
-        self._action_costs: dict[int, list[tuple[float, ...]]] = {}
+        self._action_costs: dict[int, tuple[tuple[float, ...], ...]] = {}
         """By decision type, action and label."""
-        scorers = np.zeros((max(1, *(len(gate.scorer) // 4 for gate in gates)), len(DecisionType)), np.float32)
+        scorers: list[Floats] = []
         for gate in gates:
             index, columns = int(gate.decision_type), self._hub.column_slices[gate.decision_type]
             self.thresholds[index] = gate.threshold
-            if gate.scorer:
-                scorers[:, index] = np.frombuffer(gate.scorer, "<f4")
-            padding = [0.0] * (self.class_count - (columns.stop - columns.start))
-            self._head_gates[index] = _HeadGate(
-                columns, padding, 1 / gate.tower_temperature, float(scorers[-1, index]), float(self.thresholds[index])
-            )
             if schema is not None and (costs := schema.get_output(gate.decision_type.label).action_costs):
-                self._action_costs[index] = list(zip(*costs, strict=True))
-        self._scorer_weights = scorers[:-1] if len(scorers) > 1 else None
+                self._action_costs[index] = tuple(zip(*costs, strict=True))
+            margin_costs, own_scorers = gate.deferral.margin_costs if gate.deferral else (), split_scorers(gate)
+            self._head_gates[index] = _HeadGate(
+                columns,
+                padding=[0.0] * (self.class_count - (columns.stop - columns.start)),
+                inverse_temperature=1 / gate.tower_temperature,
+                threshold=float(self.thresholds[index]),
+                margin_costs=margin_costs,
+                has_served_costs=margin_costs == self._action_costs.get(index, ()),
+                score_index=len(scorers),
+                score_biases=[float(scorer[-1]) for scorer in own_scorers],
+            )
+            scorers += own_scorers
+        self._scorer_weights = np.column_stack(scorers)[:-1] if scorers else None
 
     def answer_rows(self, logits: Floats, decision_types: Iterable[int], features: Floats) -> list[TowerAnswer]:
         """Return the tower's answer to each row. The confidence is NaN if the row's logits have no softmax."""
-        if self._scorer_weights is None:
-            all_scores = [[0.0] * len(self.thresholds)] * len(logits)
-        else:
-            all_scores = features.dot(self._scorer_weights).tolist()
-        answers = []
+        scorer_weights, answers = self._scorer_weights, []
+        all_scores = [[]] * len(logits) if scorer_weights is None else features.dot(scorer_weights).tolist()
         for row_logits, decision_type, scores in zip(logits.tolist(), decision_types, all_scores, strict=True):
-            columns, padding, scale, scorer_bias, threshold = self._head_gates[decision_type]
+            head_gate = self._head_gates[decision_type]
+            columns, padding, scale, threshold, margin_costs, has_served_costs, score_index, biases = head_gate
             head_logits = row_logits[columns]
             highest = second_highest = -inf
             for logit in head_logits:
@@ -83,11 +103,27 @@ class ConfidenceGate:
             for weight in weights:
                 probabilities.append(weight / total)
             probabilities += padding
-            confidence = (1.0 - exp((second_highest - highest) * scale)) / total
-            if (score := scores[decision_type] + scorer_bias) < 0:
-                confidence = 1.0 - (1.0 - confidence) * exp(score)
+            if margin_costs:
+                expected_costs = []
+                for costs in margin_costs:
+                    expected_costs.append(sum(map(mul, costs, probabilities)))
+                lowest, second_lowest = sorted(expected_costs)[:2]
+                action = expected_costs.index(lowest)
+                confidence = 1.0 - 2 * lowest / (lowest + second_lowest + _MIN_COST)
+            else:
+                action = probabilities.index(max(probabilities))
+                confidence = (1.0 - exp((second_highest - highest) * scale)) / total
+            if biases:
+                score = scores[score_index] + biases[0]
+                if len(biases) > 1:
+                    ramp = confidence / ACTION_RAMP_MARGIN if confidence < ACTION_RAMP_MARGIN else 1.0
+                    score += ramp * (scores[score_index + 1 + action] + biases[1 + action])
+                if score < 0:
+                    confidence = 1.0 - (1.0 - confidence) * exp(score)
+            if not has_served_costs:
+                action = self.choose_action(probabilities, decision_type)
             is_low = confidence < threshold and array("f", (confidence,))[0] < threshold
-            answers.append((probabilities, confidence, self.choose_action(probabilities, decision_type), is_low))
+            answers.append((probabilities, confidence, action, is_low))
         return answers
 
     def blend_row(self, tower: Sequence[float], hub: Sequence[float], decision_type: int) -> list[float]:

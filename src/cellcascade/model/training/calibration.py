@@ -4,7 +4,6 @@ from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import select_rows
@@ -13,7 +12,7 @@ from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, Gate, LabelledRows, Model, ModelPair
 from cellcascade.model.training.class_weights import compute_losses
-from cellcascade.model.training.columns import compute_input_scaling, mark_narrow_columns
+from cellcascade.model.training.deferral import DeferralRows, fit_deferral
 from cellcascade.model.training.distillation import attach_fallback_models
 from cellcascade.model.training.evaluation import MIN_COMPARISON_ROWS, compare_losses
 from cellcascade.model.training.precision import fit_row_encodings
@@ -26,14 +25,11 @@ HUB_WEIGHTS = (1 / 32, 1 / 8, 1 / 4, 1 / 2, 3 / 4)
 The highest leaves the tower enough weight to limit the harm of drift that the core has not seen yet."""
 
 _TEMPERATURES: list[float] = np.geomspace(0.25, 8, 81).tolist()
+_EQUAL_WEIGHT = 1 / 2
+"""It applies unless the rows leave harm plausible. A few hundred rows rarely prove a gain, and a low weight changes
+almost no action."""
 _MIN_BLEND_ROWS = 64
 _MAX_ESCALATED_LOSS_INCREASE = 0.01
-_MAX_SCORER_FEATURE_COUNT = 256  # The scorer is part of every manifest. Only ties justify a wider one.
-_MAX_RELATIVE_SHARE_ERROR = 0.2
-_MIN_SCORER_GAIN_RATIO = 1.1
-_TIE_TOLERANCE = 0.005
-_SCORER_RIDGE = 30.0
-_SCORER_ITERATION_COUNT = 10
 
 
 def create_initial_gates(tower: Model) -> list[Gate]:
@@ -73,7 +69,8 @@ def calibrate_gates(
             if not previous_gates or fitter.row_count >= MIN_CALIBRATION_ROWS:
                 gate = fitter.fit_selection(fitter.fit_temperatures(gate), escalation_share)
             if increases := fitter.estimate_loss_increases(gate):
-                gate = replace(gate, hub_weight=min(increases, key=increases.__getitem__))
+                best_weight = min(increases, key=increases.__getitem__)
+                gate = replace(gate, hub_weight=max(best_weight, min(_find_safe_weight(increases), _EQUAL_WEIGHT)))
         gates.append(gate)
     pair = ModelPair(tower, hub, fit_row_encodings(ModelPair(tower, hub, tuple(gates)), rows))
     return pair.gates if previous_gates else attach_fallback_models(pair, rows).gates
@@ -84,12 +81,14 @@ def limit_hub_weights(pair: ModelPair, rows: LabelledRows, weights: Floats) -> t
     fitters, gates = _create_fitters(pair.tower, pair.hub, rows, weights), []
     for gate in pair.gates:
         if (fitter := fitters.get(gate.decision_type)) and (increases := fitter.estimate_loss_increases(gate)):
-            safe_weights = [
-                weight for weight, increase in increases.items() if increase <= _MAX_ESCALATED_LOSS_INCREASE
-            ]
-            gate = replace(gate, hub_weight=min(gate.hub_weight, max(safe_weights, default=HUB_WEIGHTS[0])))
+            gate = replace(gate, hub_weight=min(gate.hub_weight, _find_safe_weight(increases)))
         gates.append(gate)
     return tuple(gates)
+
+
+def _find_safe_weight(loss_increases: dict[float, float]) -> float:
+    safe_weights = (weight for weight, value in loss_increases.items() if value <= _MAX_ESCALATED_LOSS_INCREASE)
+    return max(safe_weights, default=HUB_WEIGHTS[0])
 
 
 def _create_fitters(tower: Model, hub: Model, rows: LabelledRows, weights: Floats) -> dict[int, "_GateFitter"]:
@@ -115,7 +114,7 @@ class _GateFitter:
     ) -> None:
         self.row_count = len(rows)
         self._heads = hub.spec.heads
-        self._is_integer_column = hub.resolve_schema(rows.features.shape[1]).is_integer_column
+        self._schema = hub.resolve_schema(rows.features.shape[1])
         self._rows = rows
         self._weights = weights / weights.mean()
         self._tower_logits = tower_logits
@@ -129,55 +128,9 @@ class _GateFitter:
         )
 
     def fit_selection(self, gate: Gate, escalation_share: float) -> Gate:
-        """Set the scorer and the threshold to escalate the rows on which the hub's answer differs most.
-
-        The Kullback-Leibler divergence is the expected gain if the hub is right, and is far less noisy than the gain
-        on the labels. A scorer costs the tower CPU time, and a new one changes which rows escalate, so each must
-        be clearly better on rows that it was not fitted to.
-        """
-        tower, hub, margins = self._evaluate_gate(replace(gate, scorer=b""))
-        divergences = np.maximum((hub * np.log((hub + 1e-6) / (tower + 1e-6))).sum(axis=1), 1e-9) * self._weights
-        is_held_out = np.arange(len(margins)) % 3 == 0
-        highest_gain, share = -1.0, 0.0
-
-        def try_scorer(scorer: bytes) -> None:
-            nonlocal gate, highest_gain, share
-            confidence = self._evaluate_gate(replace(gate, scorer=scorer))[2]
-            threshold = _find_threshold(confidence, self._weights, escalation_share)
-            scorer_share = float(np.average(confidence < threshold, weights=self._weights))
-            gain = float(divergences[is_held_out & (confidence < threshold)].sum())
-            misses, missed = (_misses_share(value, escalation_share) for value in (scorer_share, share))
-            if highest_gain < 0 or (gain > highest_gain * _MIN_SCORER_GAIN_RATIO if misses == missed else missed):
-                gate, highest_gain, share = replace(gate, scorer=scorer, threshold=threshold), gain, scorer_share
-
-        def fit_scorer(features: Floats) -> bytes:
-            arrays = features, divergences, (1.001 - margins) * self._weights
-            return _fit_scorer(*(array[~is_held_out] for array in arrays))
-
-        for scorer in dict.fromkeys([b"", gate.scorer]):
-            try_scorer(scorer)
-        if len(margins) >= MIN_CALIBRATION_ROWS:
-            # Only a scorer separates equal margins, as those of a tree.
-            if len(self._is_integer_column) <= _MAX_SCORER_FEATURE_COUNT or _misses_share(share, escalation_share):
-                try_scorer(fit_scorer(self._rows.features * ~self._is_integer_column))
-            if _misses_share(share, escalation_share) and self._is_integer_column.any():
-                try_scorer(self._restrict_to_ties(fit_scorer(self._rows.features), margins, escalation_share))
-        return gate
-
-    def _restrict_to_ties(self, scorer: bytes, margins: Floats, escalation_share: float) -> bytes:
-        """Return `scorer` with the bias at which the threshold is just above the tied margin.
-
-        An unseen ID can have any score, but no score takes a row's confidence below its margin.
-        """
-        tied_margin = np.quantile(margins, escalation_share, weights=self._weights, method="inverted_cdf")
-        if not (limit := (1 - float(tied_margin)) * (1 - _TIE_TOLERANCE)) > 0:
-            return b""
-        weights, is_eligible = np.frombuffer(scorer, "<f4")[:-1], 1 - margins > limit
-        # A row escalates if the bias exceeds this value.
-        biases = -(self._rows.features[is_eligible] @ weights) - np.log((1 - margins[is_eligible]) / limit)
-        quantile = min(escalation_share / float(np.average(is_eligible, weights=self._weights)), 1)
-        bias = np.quantile(biases, quantile, weights=self._weights[is_eligible], method="inverted_cdf")
-        return np.append(weights, bias).astype("<f4").tobytes()
+        tower, hub, _ = self._evaluate_gate(gate)
+        rows = DeferralRows(self._rows.features, self._weights, tower, hub, lambda item: self._evaluate_gate(item)[2])
+        return fit_deferral(gate, self._schema, rows, escalation_share, self.row_count >= MIN_CALIBRATION_ROWS)
 
     def estimate_loss_increases(self, gate: Gate) -> dict[float, float]:
         """Return, by hub weight, a pessimistic estimate of what escalation adds to the least confident rows' loss."""
@@ -211,32 +164,3 @@ class _GateFitter:
         applied_gate, decision_types = ConfidenceGate(self._heads, [gate]), self._rows.decision_types
         tower, confidence, _ = applied_gate.evaluate_tower(self._tower_logits, decision_types, self._rows.features)
         return tower, applied_gate.compute_hub_probabilities(self._hub_logits, decision_types), confidence
-
-
-def _find_threshold(confidence: Floats, weights: Floats, escalation_share: float) -> float:
-    """Rows of equal confidence escalate together, if that is nearer to `escalation_share` than none of them."""
-    quantile = np.float32(np.quantile(confidence, escalation_share, weights=weights, method="inverted_cdf"))
-    lower, upper = (np.average(mask, weights=weights) for mask in (confidence < quantile, confidence <= quantile))
-    includes_ties = _misses_share(lower, escalation_share) and upper - escalation_share < escalation_share - lower
-    return float(np.nextafter(quantile, np.float32(2)) if includes_ties else quantile)
-
-
-def _misses_share(share: float, escalation_share: float) -> bool:
-    return abs(share - escalation_share) > _MAX_RELATIVE_SHARE_ERROR * escalation_share
-
-
-def _fit_scorer(features: Floats, targets: Floats, exposures: Floats) -> bytes:
-    """Fit `targets = exposures * exp(score)`, up to a factor, as a ridge Poisson regression with Newton's method."""
-    offset, scale = compute_input_scaling(features)
-    scale[mark_narrow_columns(features) & (features != np.rint(features)).any(axis=0)] = 0  # IDs may separate ties.
-    inputs = ((features - offset) * scale).astype(np.float64)
-    coefficients: NDArray[np.float64] = np.zeros(inputs.shape[1])
-    for _ in range(_SCORER_ITERATION_COUNT):
-        predictions = exposures * np.exp(inputs @ coefficients)
-        predictions /= predictions.mean()
-        gradient = inputs.T @ (targets / targets.mean() - predictions) - _SCORER_RIDGE * coefficients
-        step = np.linalg.solve((inputs.T * predictions) @ inputs + _SCORER_RIDGE * np.eye(len(gradient)), gradient)
-        coefficients += step / max(1.0, float(np.abs(inputs @ step).max()) / 2)
-    weights = coefficients * scale
-    bias = -(inputs @ coefficients).max() - weights @ offset  # The gate clips positive scores.
-    return np.append(weights, bias).astype("<f4").tobytes()

@@ -19,6 +19,7 @@ from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, Gate, Head, LabelledRows, Model, ModelPair
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.class_weights import check_class_weights
+from cellcascade.model.training.deferral import check_selection
 from cellcascade.model.training.fitting import fit_mlp
 from cellcascade.model.training.input_transform import InputTransform
 
@@ -90,11 +91,7 @@ def check_model_pair(pair: ModelPair) -> None:
         temperatures = (gate.tower_temperature, gate.hub_temperature)
         if not (gate.threshold >= 0 and all(1e-3 <= temperature <= 1e3 for temperature in temperatures)):
             raise InputError(f"{gate} needs a threshold of at least 0 and temperatures from 0.001 to 1000")
-        scorer = np.frombuffer(gate.scorer, "<f4", len(gate.scorer) // 4)
-        if len(gate.scorer) not in (0, 4 * (hub.feature_count + 1)) or not np.isfinite(scorer).all():
-            raise InputError(
-                f"the {gate.decision_type.label} gate's scorer needs {hub.feature_count + 1} finite values"
-            )
+        check_selection(gate, hub.feature_count, head.class_count)
         if not 0 < gate.hub_weight <= 1:
             raise InputError(f"the {gate.decision_type.label} gate's hub_weight is {gate.hub_weight}; expected (0, 1]")
     rows = draw_unit_rows(hub.feature_count)

@@ -13,6 +13,7 @@ from cellcascade.delta.merge import BatchBuilder, BatchSum
 from cellcascade.delta.records import Delta, DeltaId
 from cellcascade.delta.sample import SampleOrigin
 from cellcascade.hub.deltas.screening import TowerScreening
+from cellcascade.lab.bench.quality.advantage import measure_costs
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, LabelledRows, ModelPair
@@ -80,7 +81,7 @@ class LearningFleet:
             "mean_cascade_log_loss": sum(quality.cascade_log_loss for quality in qualities) / len(qualities),
             "initial_escalation_loss": escalation_losses[pre_drift_count - 1],
             "max_escalation_loss": max(escalation_losses[pre_drift_count:]),
-            "escalation_share": last.escalation_share,
+            **measure_costs(self.pairs[-1], test_rows),
             "faulty_deltas_refused": sum(index < faulty_count for index in self._refused_tower_indices),
             "healthy_deltas_refused": sum(index >= faulty_count for index in self._refused_tower_indices),
         }

@@ -9,6 +9,7 @@ from typing import Any
 
 from cellcascade.admin.training_data.trace_reader import list_trace_paths, read_trace
 from cellcascade.errors import InputError
+from cellcascade.lab.bench.quality.advantage import compute_advantage_share
 from cellcascade.lab.bench.quality.simulator import run_simulator_trials
 from cellcascade.lab.bench.quality.traces import FOLD_COUNT, Figures, pool_folds, run_fold
 
@@ -41,4 +42,8 @@ def run_quality_benchmark(
         }
         for workload, cases in trials[0].items()
     }
-    return {**means, "seeds": trials}
+    shares = {
+        f"{workload}_hub_advantage_share": compute_advantage_share([trial[workload]["costs"] for trial in trials])
+        for workload in means
+    }
+    return {"traces_hub_advantage_share": None, **shares, **means, "seeds": trials}

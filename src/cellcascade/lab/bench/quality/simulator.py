@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 
 from cellcascade.admin.training_data.dataset import load_dataset
 from cellcascade.admin.training_data.radio import RadioSimulator
+from cellcascade.lab.bench.quality.advantage import create_cost_schema, measure_costs
 from cellcascade.lab.bench.quality.fleet import LearningFleet
 from cellcascade.lab.bench.quality.traces import Figures
 from cellcascade.model.format.rows import concatenate_rows
@@ -24,9 +25,14 @@ _Fault = Callable[[LabelledRows], LabelledRows]
 
 def run_simulator_trials(seed: int) -> Figures:
     dataset = load_dataset(None, None, seed)
-    pair = train_model_pair(dataset.training_rows, dataset.heads, _SIMULATOR.tower_feature_count, seed=seed)
+    arguments = dataset.training_rows, dataset.heads, _SIMULATOR.tower_feature_count
+    pair = train_model_pair(*arguments, seed=seed)
     frozen_hub = build_model("mlp", pair.hub.spec.feature_count, dataset.heads, pair.hub.tensors, trainable_names=())
+    schema = create_cost_schema(pair.hub.spec.feature_count, dataset.heads)
+    cost_pair = train_model_pair(*arguments, seed=seed, schema=schema)
     return {
+        "costs": measure_costs(cost_pair, concatenate_rows(_draw_outcomes(seed, 0))),
+        "drift_with_costs": _run_drift(cost_pair, seed),
         "drift": _run_drift(pair, seed),
         "drift_frozen_hub": _run_drift(dataclasses.replace(pair, hub=frozen_hub), seed),
         "drift_x1000": _run_drift(pair, seed, faults=[_multiply_features] * (_TOWER_COUNT // 10)),

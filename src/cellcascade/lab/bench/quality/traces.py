@@ -5,16 +5,15 @@ import importlib.util
 from dataclasses import dataclass
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cellcascade.admin.training_data import traces as trace_data
 from cellcascade.admin.training_data.radio import HANDOFF_HYSTERESIS_DB
 from cellcascade.admin.training_data.trace_reader import Trace
+from cellcascade.lab.bench.quality.advantage import create_cost_schema, measure_costs
 from cellcascade.lab.bench.quality.fleet import LearningFleet
 from cellcascade.lab.checker.outputs import compute_pr_auc
 from cellcascade.model.format.rows import concatenate_rows, select_rows
-from cellcascade.model.schema import create_implicit_schema
 from cellcascade.model.serving.fallback import FallbackModel
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import compute_row_losses
@@ -31,7 +30,6 @@ _GENERATION_COUNT = 30
 _MEAN_OUTCOME_COUNT = 1000
 _BLOCK_ROW_COUNT = 300
 """In the case `new_days`, towers learn from every other block of five minutes of the test days."""
-_HANDOFF_COSTS = ((0.0, 1.0), (5.0, 0.0))
 _ESCALATION_CAP = 0.1
 
 Figures = dict[str, dict[str, float]]
@@ -69,6 +67,8 @@ def run_fold(traces: list[Trace], fold_index: int, seed: int) -> FoldResult:
         }
         for name, mask in (("cascade", answers.is_escalated), ("capped_cascade", is_within_cap))
     }
+    schema = create_cost_schema(rows.features.shape[1], _HEADS)
+    figures["costs"] = measure_costs(train_model_pair(training_rows, _HEADS, seed=seed, schema=schema), rows)
     for name, faulty_count in (("no_drift", 0), ("flipped_labels", _FAULTY_TOWER_COUNT)):
         figures[name] = _run_learning(pair, training_rows, training_towers, rows, faulty_count, seed)
     is_learned = np.arange(len(rows)) // _BLOCK_ROW_COUNT % 2 == 0
@@ -139,11 +139,9 @@ def _score_probabilities(rows: LabelledRows, probabilities: Floats) -> dict[str,
         mask = rows.decision_types == decision_type
         pr_auc = compute_pr_auc(probabilities[mask, 1].astype(np.float64), rows.labels[mask] == 1)
         figures[f"{decision_type.label}_pr_auc"] = pr_auc or 0.0
-    schema = create_implicit_schema(rows.features.shape[1], {head.decision_type.label: 2 for head in _HEADS})
     gates = [Gate(head.decision_type, 0.0, 1.0, 1.0) for head in _HEADS]
-    for suffix, costs in (("", None), ("_with_costs", _HANDOFF_COSTS)):
-        outputs = (replace(schema.outputs[0], action_costs=costs), *schema.outputs[1:])
-        gate = ConfidenceGate(_HEADS, gates, replace(schema, outputs=outputs))
+    for suffix, schema in (("", None), ("_with_costs", create_cost_schema(rows.features.shape[1], _HEADS))):
+        gate = ConfidenceGate(_HEADS, gates, schema)
         scores = _score_handoffs(rows, gate.choose_actions(probabilities, rows.decision_types) == 1)
         figures |= {key + suffix: value for key, value in scores.items()}
     return figures

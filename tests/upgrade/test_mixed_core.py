@@ -1,6 +1,7 @@
 """A fleet in which some nodes report the formats of release 0.4.3."""
 
 import asyncio
+import dataclasses
 from typing import Literal
 
 import msgspec
@@ -11,6 +12,7 @@ from cellcascade.core.store.state_codec import encode_state
 from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import RetryLaterError
+from cellcascade.model.spec import DeferralRule
 from cellcascade.telemetry import reporting
 from tests.core.support import build_pair, wait_until
 from tests.core.virtual_core import run_on_core
@@ -103,3 +105,21 @@ async def test_generations_have_no_fallback_model_while_a_node_would_leave_it_ou
     manifests = core.get_snapshot().manifests
     assert build_pair(1).gates[0].fallback and not manifests[2].gates[0].fallback
     assert manifests[3].content_hash == manifests[1].content_hash
+
+
+@run_on_core()
+async def test_gates_have_no_deferral_rule_while_a_node_would_ignore_it(core, monkeypatch):
+    def build_cost_pair(seed):
+        pair, rule = build_pair(seed), DeferralRule((), bytes(2 * 4 * 5), plain_threshold=0.0625)
+        return dataclasses.replace(pair, gates=(replace(pair.gates[0], scorer=bytes(4 * 5), deferral=rule),))
+
+    await core.client.publish_models(build_cost_pair(1), skip_canary=True)
+    replica = core.services[await core.get_leader_id()].replica
+    monkeypatch.setattr("cellcascade.core.format_gate.FormatGate._raise_fleet_format", lambda *_: asyncio.sleep(0))
+    base = await replica.read_snapshot()
+    await replica.commit_state(base, base.state.update_release(fleet_format=1))
+    await core.client.publish_models(build_cost_pair(2), skip_canary=True)
+
+    (full_gate,), (plain_gate,) = (core.get_snapshot().manifests[number].gates for number in (2, 3))
+    assert full_gate.deferral == build_cost_pair(1).gates[0].deferral
+    assert (plain_gate.deferral, plain_gate.scorer, plain_gate.threshold) == (None, b"", 0.0625)

@@ -19,6 +19,8 @@ from cellcascade.cli.tables import format_share, format_table
 from cellcascade.errors import InputError
 from cellcascade.link.rpc import CallError
 
+_ESCALATION_SHARES = (0.01, 0.02, 0.05, 0.1, 0.2, 0.4, 1.0)
+
 _ModelOption = Annotated[
     list[str] | None, typer.Option(metavar="FILE", help="Score these files, given as for `publish`.")
 ]
@@ -45,6 +47,7 @@ def evaluate_models(
     from cellcascade.model.publication import calibrate_pair, declare_schema, load_model_pair
     from cellcascade.model.schema import Schema
     from cellcascade.model.training.evaluation import PairAnswers
+    from cellcascade.model.training.savings import mark_least_confident, summarize_savings
     from cellcascade.model.training.scores import summarize_scores
 
     released = ReleasedGeneration(functools.partial(call_core, fleet, credentials))
@@ -95,9 +98,19 @@ def evaluate_models(
             recalls = {name: format_share(item.recall[label][index], 1) for name, item in qualities.items()}
             lines.append({"figure": f"recall of {label} {class_name}"} | recalls)
     escalation_share = float(answers.is_escalated.mean())
+    savings, savings_by_share = summarize_savings(answers.compare_escalation(answers.is_escalated)), []
+    saving_lines: list[dict[str, object]] = [{"escalated": f"{escalation_share:.1%} (this gate)", **savings}]
+    for share in _ESCALATION_SHARES:
+        is_escalated = mark_least_confident(answers.confidence, rows.decision_types, share)
+        share_savings = summarize_savings(answers.compare_escalation(is_escalated))
+        savings_by_share.append({"escalation_share": share, "savings": share_savings})
+        saving_lines.append({"escalated": format_share(share), **share_savings})
+    fields = {"escalation_share": escalation_share, "savings": savings, "savings_by_share": savings_by_share}
     print_result(
         as_json,
-        {"escalation_share": escalation_share, "compared_parts": compared_parts, **qualities},
-        f"{format_table(lines)}\n\n{escalation_share:.1%} of the {len(rows):,} rows escalate."
+        {**fields, "compared_parts": compared_parts, **qualities},
+        f"{format_table(lines)}\n\nThe cost per row that escalation saves, its standard error, and its share of the "
+        f"tower model's cost:\n{format_table(saving_lines)}\n\n"
+        f"{escalation_share:.1%} of the {len(rows):,} rows escalate."
         + (f"\nCompared with the framework's probabilities: {', '.join(compared_parts)}" if compared_parts else ""),
     )

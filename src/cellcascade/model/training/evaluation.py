@@ -12,7 +12,7 @@ from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import HeadSoftmax, compute_row_losses
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Floats, Gate, LabelledRows, Model, ModelPair
-from cellcascade.model.training.action_costs import Actions
+from cellcascade.model.training.action_costs import Actions, Comparisons, compare_costs
 from cellcascade.model.training.class_weights import compute_losses
 from cellcascade.model.training.scores import Scores, score_answers
 
@@ -47,7 +47,7 @@ class PairAnswers:
     def __init__(self, pair: ModelPair, rows: LabelledRows) -> None:
         self._rows = rows
         self._pair = pair
-        gate = ConfidenceGate(pair.tower.spec.heads, pair.gates, pair.schema)
+        gate = self._gate = ConfidenceGate(pair.tower.spec.heads, pair.gates, pair.schema)
         features, decision_types = rows.features, rows.decision_types
         with np.errstate(invalid="ignore", over="ignore"):
             tower, self.confidence, is_low = gate.evaluate_tower(
@@ -68,6 +68,16 @@ class PairAnswers:
 
     def compute_scores(self, name: str) -> Scores:
         return score_answers(self._rows, self.losses[name], self.choose_actions(name))
+
+    def compare_escalation(self, is_escalated: NDArray[np.bool_]) -> Comparisons:
+        """Compare the cost of escalating the rows in `is_escalated` with that of the tower model alone."""
+        probabilities, hub = self.probabilities["tower"].copy(), self.probabilities["hub"]
+        mask = is_escalated & np.isfinite(hub).all(axis=1)  # A tower keeps its own answer if the hub has none.
+        probabilities[mask] = self._gate.blend_probabilities(
+            probabilities[mask], hub[mask], self._rows.decision_types[mask]
+        )
+        actions = choose_pair_actions(self._pair, probabilities, self._rows)
+        return compare_costs(self._rows, actions, self.choose_actions("tower"))
 
 
 def evaluate_pair(pair: ModelPair, rows: LabelledRows) -> PairQuality:

@@ -18,12 +18,25 @@ EMPTY_LEDGER = compute_blob_ref(msgspec.msgpack.encode({"hubs": {}, "format_vers
 """The ledger of a generation without deltas. Only the core decodes ledgers."""
 
 
+class Package(msgspec.Struct, frozen=True, array_like=True):
+    """A compressed copy of the blobs of an imported model."""
+
+    blob: BlobRef
+    base: BlobRef | None = None
+    """The spec of the model from which it holds only the difference."""
+
+
 class ModelRef(msgspec.Struct, frozen=True, array_like=True):
     """`patch`, applied to the model whose spec is `patch_base`, reproduces `spec` bit for bit."""
 
     spec: BlobRef
     patch: BlobRef | None = None
     patch_base: BlobRef | None = None
+    packages: tuple[Package, ...] = ()
+
+    def list_encodings(self) -> list[BlobRef]:
+        """Return the patch and the packages. A node that lacks them downloads the model's own blobs."""
+        return [*([self.patch] if self.patch else []), *(package.blob for package in self.packages)]
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
@@ -71,9 +84,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
 
     @property
     def content_hash(self) -> str:
-        """Covers everything that determines a decision: both models and the gates."""
-        gates = [gate.list_hashed_fields() for gate in self.gates]
-        return hashlib.sha256(msgspec.msgpack.encode((self.tower.spec, self.hub.spec, gates))).hexdigest()
+        return compute_content_hash(self.tower.spec, self.hub.spec, self.gates)
 
     @property
     def content_checksum(self) -> int:
@@ -174,6 +185,12 @@ class Signed(msgspec.Struct, frozen=True, array_like=True):
     signature: bytes
     format_version: Literal[1] = 1
     """Absent in the records that release 0.1 stored."""
+
+
+def compute_content_hash(tower_spec: BlobRef, hub_spec: BlobRef, gates: tuple[Gate, ...]) -> str:
+    """Covers everything that determines a decision: both models and the gates."""
+    fields = [gate.list_hashed_fields() for gate in gates]
+    return hashlib.sha256(msgspec.msgpack.encode((tower_spec, hub_spec, fields))).hexdigest()
 
 
 def compute_canary_rank(tower_id: str, seed: int) -> int:

@@ -17,7 +17,7 @@ from cellcascade.model.format.tensors import get_trainable_vector, replace_train
 from cellcascade.model.publication import calibrate_pair, prepare_model_pair
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import DecisionType, Gate, LabelledRows
-from cellcascade.model.training.calibration import _fit_scorer
+from cellcascade.model.training.deferral import _fit_scorers
 from cellcascade.model.training.evaluation import PairAnswers, evaluate_pair
 from cellcascade.model.training.input_transform import compute_typical_row
 from cellcascade.model.training.pair import draw_probe_features
@@ -180,7 +180,7 @@ def test_gate_scorer_ignores_columns_that_hold_only_noise():
     generator = np.random.default_rng(0)
     noise = generator.choice([0.3, 0.30000004], ROW_COUNT), generator.normal(0.3, 1e-5, ROW_COUNT)
     features = np.column_stack([FEATURES, *noise]).astype(np.float32)
-    weights = np.frombuffer(_fit_scorer(features, np.exp(FEATURES[:, 2]), np.ones(ROW_COUNT, np.float32)), "<f4")
+    (weights,) = _fit_scorers(features, np.zeros((ROW_COUNT, 0)), np.exp(FEATURES[:, 2]), np.ones(ROW_COUNT))
     assert weights[2] == pytest.approx(1, abs=0.1) and not weights[3:5].any()
 
 

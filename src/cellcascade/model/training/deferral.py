@@ -98,8 +98,10 @@ def fit_deferral(gate: Gate, schema: Schema, rows: DeferralRows, escalation_shar
 
     def fit_scorers(features: Floats, by_action: bool) -> tuple[bytes, bytes]:
         ramps = np.eye(costs.shape[1])[actions] * np.minimum(margins / ACTION_RAMP_MARGIN, 1)[:, np.newaxis]
-        arrays = features, ramps if by_action else ramps[:, :0], regrets, margins, weights
-        scorers = _fit_scorers(*(array[~is_held_out] for array in arrays))
+        exposures, targets = (1.001 - margins) ** _REGRET_EXPONENT * weights, (regrets + 1e-12) * weights
+        targets = targets / targets.mean() + _PRIOR_REGRET_SHARE * exposures / exposures.mean()
+        arrays = features, ramps if by_action else ramps[:, :0], targets, exposures
+        scorers = (_fit_scorers(*(array[~is_held_out] for array in arrays)) / _REGRET_EXPONENT).astype("<f4")
         return scorers[0].tobytes(), scorers[1:].tobytes()
 
     previous = gate.deferral or _NO_RULE
@@ -168,18 +170,18 @@ def _misses_share(share: float, escalation_share: float) -> bool:
     return bool(abs(share - escalation_share) > _MAX_RELATIVE_SHARE_ERROR * escalation_share)
 
 
-def _fit_scorers(features: Floats, ramps: Floats, regrets: Floats, margins: Floats, row_weights: Floats) -> Floats:
-    """Return the shared scorer, and one for each column of `ramps`, from a ridge Poisson regression of `regrets`."""
+def _fit_scorers(features: Floats, ramps: Floats, targets: Floats, exposures: Floats) -> NDArray[np.float64]:
+    """Fit `targets = exposures * exp(score)`, up to a factor, as a ridge Poisson regression with Newton's method.
+
+    Return the shared scorer, and then one for each column of `ramps`, which multiplies its score.
+    """
     offset, scale = compute_input_scaling(features)
     scale[mark_narrow_columns(features) & (features != np.rint(features)).any(axis=0)] = 0  # IDs may separate ties.
     ones = np.ones(len(features))
     factors, scaled = np.column_stack([ones, ramps]), np.column_stack([(features - offset) * scale, ones])
     inputs = (factors[:, :, np.newaxis] * scaled[:, np.newaxis]).reshape(len(features), -1)
-    exposures = (1.001 - margins.astype(np.float64)) ** _REGRET_EXPONENT * row_weights
-    targets = (regrets + 1e-12) * row_weights
-    targets = targets / targets.mean() + _PRIOR_REGRET_SHARE * exposures / exposures.mean()
     coefficients: NDArray[np.float64] = np.zeros(inputs.shape[1])
-    for _ in range(_SCORER_ITERATION_COUNT):  # Newton's method.
+    for _ in range(_SCORER_ITERATION_COUNT):
         predictions = exposures * np.exp(inputs @ coefficients)
         predictions /= predictions.mean()
         gradient = inputs.T @ (targets / targets.mean() - predictions) - _SCORER_RIDGE * coefficients
@@ -189,4 +191,4 @@ def _fit_scorers(features: Floats, ramps: Floats, regrets: Floats, margins: Floa
     scorers[:, :-1] *= scale
     scorers[:, -1] -= scorers[:, :-1] @ offset
     scorers[0, -1] -= (inputs @ coefficients).max()  # The gate clips positive scores.
-    return (scorers / _REGRET_EXPONENT).astype("<f4")
+    return scorers

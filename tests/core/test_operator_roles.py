@@ -28,7 +28,7 @@ PERMITTED_METHODS = {
     """,
     OperatorRole.PUBLISHER: """
         operator.publish operator.rollback operator.pause operator.pin operator.confirm operator.skip_lost_numbers
-        blob.upload
+        blob.upload operator.promote operator.end_shadow
     """,
 }
 

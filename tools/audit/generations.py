@@ -169,7 +169,7 @@ def load_generation(manifest_path: Path) -> Generation:
         receipt=receipt,
         tower=tower,
         hub=hub,
-        gates=[Gate(*gate[:7], *gate[13:14], *gate[15:16]) for gate in gates],
+        gates=[Gate(*gate[:7], *gate[13:14], *gate[16:17]) for gate in gates],
         body=body,
         signature=signature,
         lineage=lineage,

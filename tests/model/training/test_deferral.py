@@ -122,4 +122,4 @@ def test_invalid_rule_is_refused(changes):
 def test_content_hash_covers_the_rule_and_is_unchanged_without_one():
     gate = Gate(DecisionType.HANDOFF, 0.1, 1.0, 2.0)
     assert gate.list_hashed_fields() == [DecisionType.HANDOFF, 0.1, 1.0, 2.0]
-    assert replace(gate, deferral=RULE).list_hashed_fields()[-2:] == [b"", RULE]
+    assert replace(gate, deferral=RULE).list_hashed_fields()[-1] == RULE

@@ -21,7 +21,15 @@ def test_evaluate_scores_model_files_on_a_rows_file(tmp_path):
     result = json.loads(CliRunner().invoke(create_app({}), [*arguments, "--json"]).stdout)
     assert result["cascade"]["log_loss"] == pytest.approx(evaluate_pair(pair, rows).cascade_log_loss, rel=1e-4)
     assert result["hub"]["accuracy"] > result["tower"]["accuracy"] > 0.7
-    assert "recall of handoff 2" in CliRunner().invoke(create_app({}), arguments).stdout
+    text = CliRunner().invoke(create_app({}), arguments).stdout
+    assert "recall of handoff 2" in text and "(this gate)" in text
+    tower_cost, cascade_cost = (result[name]["cost"]["handoff"]["mean"] for name in ("tower", "cascade"))
+    saving = result["savings"]["handoff"]
+    assert (saving["per_row"], saving["share"]) == pytest.approx(
+        (tower_cost - cascade_cost, 1 - cascade_cost / tower_cost)
+    )
+    by_share = {item["escalation_share"]: item["savings"]["handoff"]["per_row"] for item in result["savings_by_share"]}
+    assert by_share[0.01] < by_share[0.05] < by_share[0.4]
 
 
 @pytest.mark.cluster

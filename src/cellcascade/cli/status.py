@@ -19,6 +19,7 @@ from cellcascade.cli.options import (
 from cellcascade.cli.tables import format_fields, format_share, format_table, remove_control_characters
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.link.rpc import CallError, Empty
+from cellcascade.model.training.savings import summarize_savings
 from cellcascade.model.training.scores import Quality
 from cellcascade.telemetry.escalations import BUCKET_BOUNDS_MS, STAGES, StageTime
 from cellcascade.telemetry.problems import build_node_document, build_status_document, has_read_state, list_problems
@@ -139,6 +140,9 @@ def _describe_core(core: CoreStatus) -> dict[str, object]:
         ):
             if name not in facts and (quality := qualities[model]):
                 facts[name] = f"generation {record.generation}: {_format_quality(quality)}"
+        if savings := summarize_savings(record.escalation_costs):
+            text = ", ".join(f"{label} {saving}" for label, saving in savings.items())
+            facts.setdefault("Escalation saves", f"generation {record.generation}: cost per row of {text}")
     return facts | {"Queued deltas": f"{core.queued_delta_count:,}" if has_read_state(core) else "unknown"}
 
 

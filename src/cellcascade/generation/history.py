@@ -6,6 +6,7 @@ import msgspec
 
 from cellcascade.generation.comparison import Comparison
 from cellcascade.generation.manifest import GenerationKind
+from cellcascade.model.training.action_costs import Comparisons
 from cellcascade.model.training.scores import Quality, Scores, summarize_scores
 
 SCORED_MODELS = ("tower", "hub", "tower_only", "cascade")
@@ -81,6 +82,8 @@ class ReleaseRecord(msgspec.Struct, frozen=True, kw_only=True):
     tower_only_scores: Scores = ()
     cascade_scores: Scores = ()
     """The scores without escalation, and with every escalation answered, on the same rows of those samples."""
+    escalation_costs: Comparisons = ()
+    """The paired costs of those two, which give the sampling error of the saving."""
     shadow: ShadowResult | None = None
 
     def summarize_quality(self) -> dict[str, Quality | None]:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.operator_messages import CoreStatus
+from cellcascade.model.training.savings import summarize_savings
 from cellcascade.telemetry.messages import DRIFT_CONDITION
 from cellcascade.telemetry.summary import FleetSummary, HubSummary, NodeSummary, StandbyState, TowerGroup, TowerList
 
@@ -152,4 +153,5 @@ def _describe_record(record: ReleaseRecord) -> dict[str, object]:
     for model, quality in record.summarize_quality().items():
         fields[f"{model}_quality"] = quality
         del fields[f"{model}_scores"]
+    fields["escalation_savings"] = summarize_savings(fields.pop("escalation_costs"))
     return fields

@@ -15,6 +15,7 @@ from cellcascade.model.format.tensors import attach_schema, replace_spec
 from cellcascade.model.schema import InputSpec, Schema
 from cellcascade.model.training.evaluation import evaluate_pair
 from cellcascade.model.training.pair import train_model_pair
+from cellcascade.model.training.savings import summarize_savings
 from cellcascade.model.training.scores import summarize_scores
 from cellcascade.tower.deltas.training import train_delta
 from tests.core.folding.test_candidate import SETTINGS, sum_contents
@@ -138,6 +139,9 @@ def test_the_cascade_and_the_tower_alone_are_scored_on_the_same_samples():
     losses = [summarize_scores(scores).log_loss for scores in (candidate.tower_only_scores, candidate.cascade_scores)]
     assert losses == pytest.approx([expected.tower_log_loss, expected.cascade_log_loss], abs=1e-3)
     assert losses[1] < losses[0] - 0.002
+    tower, cascade = (summarize_scores(item).cost for item in (candidate.tower_only_scores, candidate.cascade_scores))
+    savings = {label: item.per_row for label, item in summarize_savings(candidate.escalation_costs).items()}
+    assert savings == pytest.approx({label: tower[label].mean - cascade[label].mean for label in tower})
 
 
 def test_rows_of_another_schema_with_the_same_width_are_not_mixed_in():

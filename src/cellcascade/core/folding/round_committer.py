@@ -178,6 +178,7 @@ class RoundCommitter:
                 hub_scores=merge_scores(candidate.hub_scores.values()),
                 tower_only_scores=candidate.tower_only_scores,
                 cascade_scores=candidate.cascade_scores,
+                escalation_costs=candidate.escalation_costs,
             )
             base = base.replace_state(state)
         manifest = await self._replica.commit_generation(base, successor)

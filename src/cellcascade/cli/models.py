@@ -169,6 +169,7 @@ def publish_models(
     from cellcascade.cli.action_report import check_tower_actions, report_actions
     from cellcascade.cli.released_generation import ReleasedGeneration
     from cellcascade.cli.rollouts import build_rollout_plan, describe_next_step
+    from cellcascade.cli.transfer_report import report_transfer
     from cellcascade.config.fleet import load_fleet
     from cellcascade.generation.operator_messages import ActionChanges
     from cellcascade.generation.provenance import MAX_LABEL_LENGTH, SCHEMA_PART
@@ -252,6 +253,9 @@ def publish_models(
                 on_hub_progress=show_hub_download,
             ),
         )
+        transfer_fields, transfer_text = call_core(
+            fleet, credentials, lambda client: report_transfer(client, generation, pair)
+        )
         outcome = (
             None if shadow else call_core(fleet, credentials, lambda client: explain_ended_import(client, generation))
         )
@@ -271,6 +275,7 @@ def publish_models(
         as_json,
         result
         | action_fields
+        | transfer_fields
         | {
             "schema": pair.schema,
             "row_encoding_bits": bit_count,
@@ -283,7 +288,7 @@ def publish_models(
         f"Inputs: {'; '.join(map(_format_input, pair.schema.inputs))}\n"
         f"Compared with the framework's probabilities: {', '.join(compared_parts) or 'none'}\n"
         f"Escalated rows: {bit_count} bits per feature on a full link{coarse_text if coarse else ''}\n"
-        f"Tower model: {serving['tower']}\nHub model: {serving['hub']}\n"
+        f"Tower model: {serving['tower']}\nHub model: {serving['hub']}\n{transfer_text}"
         f"Confidence thresholds: {', '.join(f'{label} {value}' for label, value in thresholds.items())}\n"
         f"Trainable parameters: tower {counts['tower']:,}, hub {counts['hub']:,}" + trial_text,
     )

@@ -5,6 +5,8 @@ import contextlib
 import math
 from collections.abc import Callable, Collection, Iterable
 
+from msgspec.structs import replace
+
 from cellcascade.generation.chain import list_generations_in_force, list_release_generations
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
@@ -55,7 +57,7 @@ class GenerationRetention:
         self._state = state
         self._failures = FailureLog(context.log, "generation_retention_failed")
         self._scanned_inputs: tuple[int, list[str]] | None = None
-        self._has_copied_since_scan = False
+        self._has_copied_since_scan = self._has_logged_completion = False
         self._peer_read_expiry_s = math.inf
         self._unreadable_expiries_s: dict[int, float] = {}
         """For each generation with an unreadable file: when it stops being protected from garbage collection."""
@@ -142,16 +144,25 @@ class GenerationRetention:
 
     async def download_models(self, fetcher: ModelFetcher, resident: Collection[int]) -> None:
         """Fetch the missing models that are not `resident`. The installer calls this, so no two downloads overlap."""
-        history = list(self._store.manifests.values())
         for number in self._list_missing():
             if number not in resident and (manifest := self._store.manifests.get(number)):
                 try:
-                    await fetcher.fetch_model(self._relay, manifest.tower.spec, [item.tower for item in history])
-                    await fetcher.fetch_model(self._relay, manifest.hub.spec, [item.hub for item in history])
+                    await self.fetch_model(fetcher, manifest, for_hub=False)
+                    with contextlib.suppress(CallError):  # Towers may read them, as in a shadow run.
+                        for package in manifest.tower.packages:
+                            await download_blob(self._blobs, self._relay, package.blob)
+                    await self.fetch_model(fetcher, manifest, for_hub=True)
                     self._failures.record_success()
                     self.update_requested.set()
                 except SYNC_ERRORS as error:
                     self._failures.record_failure(error, generation=number)
+
+    async def fetch_model(self, fetcher: ModelFetcher, manifest: Manifest, *, for_hub: bool) -> None:
+        """Copy a model that a peer holds without its package, which the peer may lack, so that no uplink is needed."""
+        history = [item.hub if for_hub else item.tower for item in self._store.manifests.values()]
+        if any(manifest.number in (*peer.stored, *peer.loaded) for peer in self._state.peers.values()):
+            history = [replace(model, packages=()) for model in history]
+        await fetcher.fetch_model(self._relay, (manifest.hub if for_hub else manifest.tower).spec, history)
 
     def _update_copy_progress(self) -> None:
         if self.has_copied_peers():
@@ -161,6 +172,10 @@ class GenerationRetention:
             now_s = asyncio.get_running_loop().time()
             self._peer_read_expiry_s = min(self._peer_read_expiry_s, now_s + PEER_READ_ERROR_TIMEOUT_S)
             self._has_copied_since_scan |= is_complete or now_s >= self._peer_read_expiry_s
+        required = self._state.release.list_required_generations() if self._state.release else None
+        if not (required is None or self._has_logged_completion) and self.get_lineages().keys() >= set(required):
+            self._has_logged_completion = True
+            self._context.log.emit_event("generations_stored")
 
     def _is_scanned(self) -> bool:
         return self._scanned_inputs == self._get_scan_inputs()

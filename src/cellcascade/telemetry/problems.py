@@ -153,5 +153,6 @@ def _describe_record(record: ReleaseRecord) -> dict[str, object]:
     for model, quality in record.summarize_quality().items():
         fields[f"{model}_quality"] = quality
         del fields[f"{model}_scores"]
-    fields["escalation_savings"] = summarize_savings(fields.pop("escalation_costs"))
+    fields["escalation_savings"] = summarize_savings(record.escalation_costs)
+    del fields["escalation_costs"]
     return fields

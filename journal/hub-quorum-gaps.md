@@ -106,3 +106,10 @@ to keep the watermark. The cost is one registry read for a starting tower, and a
 
 At `4338b2d4`, the seed also reported a delta in no generation. That was a consequence: a run stops waiting at its first violation, and the final
 check then ran 1 s before the fold. With the first violation suppressed, all 53 acknowledged deltas were folded.
+
+## A rebuilt hub is not yet a copy
+
+Seed 70877 lost an acknowledged delta. The only hub was destroyed after its fold was final, and the tower had released the delta. The rebuilt hub loaded the released
+generation, and lost the core before it had copied the withheld branch with that fold. All core disks were then destroyed, so no copy existed anywhere.
+The fault model had counted the site as repaired at its first loaded generation, and an operator had no better signal either. A machine now logs `generations_stored` when it holds every
+generation that the release requires. With fewer than three hubs, the simulation destroys no core disk before that. The seed still loses the core twice afterwards, and passes.

@@ -41,6 +41,8 @@ class FaultModel:
         self._damaged_nodes: set[VirtualNode] = set()
         self._destroyed_nodes: set[VirtualNode] = set()
         """The machines of a destroyed site whose replacements have yet to recover and load a generation."""
+        self._copying_hub_ids: set[str] = set()
+        """The destroyed sites of which no replacement stores the final folds yet."""
         self._restored_nodes: set[VirtualNode] = set()
         """The machines of the last site that has booted from old images."""
         self._awaited_events: defaultdict[VirtualNode, set[str]] = defaultdict(set)
@@ -74,6 +76,8 @@ class FaultModel:
             self._destroyed_nodes = {
                 other for other in self._destroyed_nodes if other.context.node_id in node.context.fleet.machines_by_id
             }
+        elif event["event"] == "generations_stored":
+            self._copying_hub_ids.discard(node.context.fleet.get_hub(event["node"]).id)
         elif event["event"] == "hub_set_changed":
             self._hub_count = min(map(len, event["hub_sets"]))
             self._member_ids = set().union(*event["hub_sets"])
@@ -131,7 +135,8 @@ class FaultModel:
         """Return whether the fault model permits `node` to lose files now. If so, it counts as damaged."""
         if node.identity.role is Role.CORE:
             sources = set(self.list_nodes(Role.HUB)) - (self._destroyed_nodes - self._restored_nodes)
-            if sources & self._damaged_nodes or (self._destroyed_nodes and not self._has_redundant_hubs()):
+            lacks_site = self._destroyed_nodes or self._copying_hub_ids & self.network.fleet.hubs_by_id.keys()
+            if sources & self._damaged_nodes or (lacks_site and not self._has_redundant_hubs()):
                 return False
             self._is_core_incomplete = True
             self._has_lost_site |= bool(self._destroyed_nodes)
@@ -154,6 +159,7 @@ class FaultModel:
             return False
         self._has_lost_site = self._is_core_incomplete
         self.operator.handle_hub_loss(hub.id)
+        self._copying_hub_ids.add(hub.id)
         for node in self.list_machines([hub]):
             self._damaged_nodes.add(node)
             self._destroyed_nodes.add(node)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.hub.escalation.test_scheduler import create_hub
+from tests.hub.escalation.single_worker import create_hub
 from tests.link.virtual_link import FAST_TOWER_COSTS, VirtualLink
 
 

@@ -9,35 +9,7 @@ from cellcascade.hub.escalation.requests import QueuedRequest, TowerState
 from cellcascade.hub.escalation.scheduler import Scheduler
 from cellcascade.lab.virtual.fleet import create_fleet
 from cellcascade.model.serving.cost import ModelCost
-
-MODEL_ROWS_PER_S = 4000
-COSTS = {"hub_call_us": 1000, "hub_row_us": 250, "worker_datagram_us": 5, "worker_iteration_us": 20}
-
-
-def create_hub(*phases, tower_count=16, **tables):
-    """Return a fleet with one live worker. A phase is a duration and the rows per second of all towers."""
-    defaults = {
-        "phases": [{"duration_s": duration_s, "rate_factor": rate / 1000} for duration_s, rate in phases],
-        "topology": {"towers_per_hub": [tower_count]},
-        "quotas": {"tower_cores": 1},
-        "model": {"low_confidence_share": 1.0},
-        "load": {
-            "decisions_per_s": 1000 / tower_count,
-            "peak_decisions_per_s": 2500,
-            "burst_factor": 1,
-            "rows_per_request": 2,
-            "outcomes_per_s": 0,
-        },
-        "network": {"tower": {"rate_mbps": 2, "round_trip_ms": 10}},
-        "costs": COSTS,
-    }
-    fleet = create_fleet(**defaults | tables)
-    del fleet.nodes["hub-0-b"], fleet.nodes["hub-0-c"]
-    return fleet
-
-
-def get_server(fleet):
-    return fleet.machines["hub-0-a"].workers[0].server
+from tests.hub.escalation.single_worker import COSTS, MODEL_ROWS_PER_S, create_hub, get_server
 
 
 def compute_fair_share_ratios(fleet, start_s, end_s):
@@ -162,3 +134,16 @@ def test_requests_of_a_poll_interval_share_one_call():
         with mock.patch.object(server.scheduler, "record_call", wraps=server.scheduler.record_call) as record_call:
             assert fleet.measure_interval().on_time_share == 1
         assert 0 < record_call.call_count < 2 / 0.003
+
+
+def test_calls_of_a_model_with_a_high_fixed_cost_last_half_of_the_slack():
+    """Calls of 18 ms would compute 1,480 rows per second."""
+    with create_hub((3, 4000), costs=COSTS | {"hub_call_us": 14_000, "hub_row_us": 150}) as fleet:
+        assert fleet.measure_interval(1, 3).on_time_count / 2 > 1800
+
+
+@pytest.mark.parametrize(("rows_per_s", "min_percent", "max_percent"), [(500, 15, 30), (4000, 85, 100)])
+def test_utilization_counts_only_the_time_that_the_fixed_cost_leaves_to_rows(rows_per_s, min_percent, max_percent):
+    with create_hub((6, rows_per_s), tower_count=4, costs=COSTS | {"hub_call_us": 14_000, "hub_row_us": 150}) as fleet:
+        fleet.advance_time(6)
+        assert min_percent <= get_server(fleet).controller.advice.utilization_percent <= max_percent

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.hub.escalation.test_scheduler import create_hub, get_server
+from tests.hub.escalation.single_worker import create_hub, get_server
 
 ROWS_PER_REQUEST = 2
 
@@ -36,10 +36,5 @@ def test_rate_limit_engages_and_goodput_does_not_collapse(slowdown):
     assert slowdown.final_goodput > 0.5
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the mean goodput is 66% of the capacity if model-bound, and 45% if I/O-bound",
-)
 def test_mean_goodput_exceeds_70_percent_of_the_capacity(slowdown):
     assert slowdown.mean_goodput > 0.7

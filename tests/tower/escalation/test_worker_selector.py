@@ -79,6 +79,17 @@ def test_rows_beyond_the_rate_limits_are_shed_unsent_until_the_limits_end():
     assert link.measure_on_time_share(link.apply_load(500, 0.5)) == 1
 
 
+def test_large_batches_keep_to_a_low_rate_limit():
+    link = VirtualLink()
+    set_rate_limits(link, a=5, b=5, c=5)
+    link.apply_load(30, 1)
+    previous_count = link.count_computed_rows().total()
+    for _ in range(100):
+        link.add_rows(10)
+        link.advance_time(0.1)
+    assert link.count_computed_rows().total() - previous_count == pytest.approx(150, abs=30)
+
+
 def test_rate_limit_admits_the_bursts_of_a_tower_below_it():
     link = VirtualLink()
     set_rate_limits(link, a=50, b=50, c=50)

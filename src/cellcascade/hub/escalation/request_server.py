@@ -15,7 +15,7 @@ from cellcascade.link.datagram.envelope import (
     SessionTable,
 )
 from cellcascade.link.sockets import Arrival
-from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost
+from cellcascade.model.serving.cost import ModelCost
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats
 from cellcascade.protocol.client import FallbackReason
@@ -33,13 +33,11 @@ class RequestServer:
         self.controller = LoadController(core_share, now_s)
         self.responses: list[tuple[IncomingRequest, bytes]] = []
         """The caller seals, sends and removes them."""
-        self.has_backlog = False
-        """Whether the caller's last read left datagrams in the socket."""
         self.is_stopping = False
         self.answered_row_count = self.backup_row_count = self.shed_row_count = self.rejected_request_count = 0
         self.guest_answered_row_count = self.guest_shed_row_count = 0
         """Both are also part of the totals above."""
-        self._throttling_s = (1 - core_share) * _QUOTA_PERIOD_S / 2
+        self._core_share = core_share
         self._is_contended = False
         self._models: Mapping[int, ServedModel] = {}
         self._towers: dict[HubSession, TowerState] = {}
@@ -58,17 +56,9 @@ class RequestServer:
                 del towers[session]
             for session, state in towers.items():
                 state.is_guest = session.is_guest
-        # The head of a standing backlog is about to expire. Opening it only to refuse it would keep the worker behind.
-        has_backlog = self.has_backlog and arrivals and arrivals[0][2] < now_s - controller.max_call_s
-        sample_count = 2 if has_backlog else len(arrivals)  # Their refusals carry the advice.
-        envelopes = self.sessions.open_requests(arrivals[:sample_count], now_s - MAX_LATENESS_S, raw_offset_s)
-        if has_backlog:
-            envelopes += self.sessions.open_requests(
-                arrivals[sample_count:], now_s + controller.max_call_s, raw_offset_s
-            )
+        envelopes = self.sessions.open_requests(arrivals, now_s - MAX_LATENESS_S, raw_offset_s)
         self.rejected_request_count += len(arrivals) - len(envelopes)
         controller.totals.datagram_count += len(arrivals)
-        controller.totals.dropped_datagram_count += len(arrivals) - len(envelopes) if has_backlog else 0
         answered = []
         for envelope in envelopes:
             try:
@@ -100,27 +90,22 @@ class RequestServer:
         if answered:
             self._add_responses(answered)
 
+    def record_discarded_datagrams(self, count: int) -> None:
+        self.rejected_request_count += count
+        self.controller.totals.discarded_datagram_count += count
+
     def take_call(self, now_s: float) -> ModelCall:
         """Return the next call, and refuse the requests that cannot wait. The scheduler's queue must not be empty."""
         controller = self.controller
-        self.scheduler.is_rate_limited = controller.advice.rate_limit > 0
+        self.scheduler.is_overloaded = controller.is_overloaded or controller.advice.rate_limit > 0
+        quota_time_s = controller.cost.predict_duration_s(len(self.scheduler.queue)) / self._core_share
+        throttling_s = (1 - self._core_share) * min(quota_time_s, _QUOTA_PERIOD_S / 2)  # Short calls rarely reach it.
         call, refused = self.scheduler.take_call(
-            now_s + self._throttling_s, controller.max_call_s, controller.advice.accepts_backups
+            now_s + throttling_s, controller.max_call_s, controller.advice.accepts_backups
         )
         self._is_contended = self.scheduler.costs[call.model].row_s * call.row_count > controller.max_call_s / 2
-        delay_s = slack_s = 0.0
-        for request in call.requests + refused:
-            arrival_s = request.envelope.arrival_s
-            request_slack_s = request.deadline_s - arrival_s
-            if request.row_count and request_slack_s > controller.fixed_cost_s and not request.tower.is_guest:
-                delay_s += request.row_count * (now_s - arrival_s)
-                slack_s += request.row_count * max(request_slack_s, HUB_CALL_S)  # Less slack is due to the link.
         for request in refused:
             self._refuse_request(request, now_s)
-            if not request.tower.is_guest:
-                delay_s += request.row_count * max(request.deadline_s - now_s - controller.fixed_cost_s, 0)
-        controller.totals.queueing_delay_s += delay_s
-        controller.totals.slack_s += slack_s
         if refused:
             self._add_responses(refused)
         return call
@@ -135,7 +120,7 @@ class RequestServer:
             guest_row_count = sum([request.row_count for request in call.requests if request.tower.is_guest])
             self.guest_answered_row_count += min(guest_row_count, row_count)
             self.backup_row_count += call.row_count - row_count
-            self.controller.fixed_cost_s = cost.fixed_s
+            self.controller.cost = cost
             totals.answered_row_count += row_count
             totals.fixed_s += cost.fixed_s
             totals.row_s += row_count * cost.row_s
@@ -143,6 +128,7 @@ class RequestServer:
 
     def _refuse_request(self, request: QueuedRequest, now_s: float) -> None:
         self.shed_row_count += request.row_count
+        request.tower.shed_row_count += request.row_count
         if request.tower.is_guest:
             self.guest_shed_row_count += request.row_count
         else:

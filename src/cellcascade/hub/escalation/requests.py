@@ -49,9 +49,10 @@ class TowerState:
     slack_s: float = math.inf
     """The smoothed time from the arrival of a first transmission to its deadline."""
     row_count: int = 0
-    """Received in the load controller's current interval."""
+    shed_row_count: int = 0
+    """Received and refused in the load controller's current interval."""
     rows_per_s: float = 0.0
-    """Smoothed over several seconds, so that a quiet tower's burst does not make it a busy one."""
+    """Without refused rows. Smoothed over seconds, so that a quiet tower's burst does not make it a busy one."""
     active_s: float = 0.0
     cache: list[Computation | None] = field(default_factory=lambda: [None] * _CACHED_MESSAGE_COUNT)
     parts: dict[tuple[int, int], dict[int, bytes]] = field(default_factory=dict)

@@ -1,10 +1,10 @@
 """Chooses the requests of a worker's next model call, from deadlines and measured costs. It performs no I/O."""
 
 import math
-from operator import attrgetter, itemgetter
+from bisect import bisect_left
+from operator import attrgetter
 from weakref import WeakKeyDictionary
 
-from cellcascade.hub.escalation.load_controller import CALL_SLACK_SHARE
 from cellcascade.hub.escalation.model_call import ModelCall
 from cellcascade.hub.escalation.requests import QueuedRequest
 from cellcascade.model.serving.cost import ModelCost
@@ -13,11 +13,13 @@ from cellcascade.model.serving.served_model import ServedModel
 _COST_GAIN, _DEVIATION_GAIN = 0.2, 0.02
 _MARGIN_DEVIATIONS = 2
 """A call is planned to meet its deadlines even if it overruns its prediction by this many mean deviations."""
-_MIN_LIMITED_CALL_SHARE = 0.8
-"""Under a rate limit, a call below this share of `max_call_s` costs more later rows than it saves queued ones."""
+_FULL_CALL_MARGIN_S = 0.0007
+"""A full call ends near a deadline, so it also allows for the time of its planning and decoding."""
+_QUIET_RATE_SHARE = 0.6
+_GUEST_CALL_SLACK_SHARE = 0.45
 
 _Costs = dict[ServedModel, ModelCost]
-_get_tower_rate = attrgetter("tower.rows_per_s")
+_get_tower_rate, _get_deadline_s = attrgetter("tower.rows_per_s"), attrgetter("deadline_s")
 
 
 class Scheduler:
@@ -27,8 +29,8 @@ class Scheduler:
         self.costs: WeakKeyDictionary[ServedModel, ModelCost] = WeakKeyDictionary()
         """The caller enters each model's measured cost before its first request. It then follows the actual calls."""
         self.queue: list[QueuedRequest] = []
-        self.is_rate_limited = False
-        """The caller sets it while towers have more rows than the worker accepts."""
+        self.is_overloaded = False
+        """The caller sets it while towers send more rows than the worker can compute."""
         self._response_s = 0.0
         self._deviation = 0.0
         """The mean relative error of the predicted durations."""
@@ -52,6 +54,7 @@ class Scheduler:
         if end_s > deadline_s:
             return self._take_contended_call(now_s, max_call_s, has_idle_time)
         self.queue = []
+        has_idle_time = has_idle_time and (row_count > 0 or fixed_s < max_call_s / 2)  # Else later rows would be late.
         has_backups = has_idle_time and end_s + backup_row_count * row_s <= deadline_s
         return ModelCall(queue, has_backups), []
 
@@ -77,15 +80,18 @@ class Scheduler:
         gain = min(response_count * _DEVIATION_GAIN / 10, _COST_GAIN)
         self._response_s += gain * (elapsed_s / response_count - self._response_s)
 
+    def _get_margin_factor(self) -> float:
+        return 1 + _MARGIN_DEVIATIONS * self._deviation
+
     def _get_safe_cost(self, model: ServedModel) -> ModelCost:
-        (fixed_s, row_s), factor = self.costs[model], 1 + _MARGIN_DEVIATIONS * self._deviation
+        (fixed_s, row_s), factor = self.costs[model], self._get_margin_factor()
         return ModelCost(factor * fixed_s, factor * row_s)
 
     def _take_contended_call(
         self, now_s: float, max_call_s: float, has_idle_time: bool
     ) -> tuple[ModelCall, list[QueuedRequest]]:
         """While home towers have rows, guests get only the remainder of a call that has all of those."""
-        all_requests = queue = sorted(self.queue, key=attrgetter("deadline_s"))
+        all_requests = queue = sorted(self.queue, key=_get_deadline_s)
         costs = {model: self._get_safe_cost(model) for model in dict.fromkeys(map(attrgetter("model"), queue))}
         timely = self._filter_timely(queue, now_s)
         guests: list[QueuedRequest] = []
@@ -96,24 +102,9 @@ class Scheduler:
                 guests.reverse()  # Some must be lost, and late deadlines allow a full call.
             timely = _exclude_requests(timely, guests)
             queue = [request for request in queue if not request.tower.is_guest]
-        selected, end_s = self._fill_call(timely, costs, now_s, max_call_s)
-        finish_s = self._predict_finish_s(_exclude_requests(timely, selected), costs, end_s, max_call_s)
-        is_short = end_s < now_s + _MIN_LIMITED_CALL_SHARE * max_call_s and finish_s > now_s + max_call_s
-        needs_longer_call = self.is_rate_limited and is_short and len(costs) == 1  # Else one model would be favoured.
-        quiet, busy = _split_by_rate(timely) if finish_s == math.inf or needs_longer_call else ([], [])
-        if finish_s == math.inf or needs_longer_call:  # Some row may be lost, and it must not be a quiet tower's.
-            mean_costs = {model: self.costs[model] for model in costs}
-            selected, end_s = self._fill_call(quiet + busy, mean_costs, now_s, max_call_s)
-            finish_s = self._predict_finish_s(_exclude_requests(timely, selected), mean_costs, end_s, max_call_s)
-        if finish_s == math.inf or needs_longer_call:
-            # Some row must be lost. The earliest deadline is then always near, so its calls would be inefficient.
-            candidates = quiet + [request for request in busy if request.deadline_s >= now_s + max_call_s]
-            candidates.sort(key=_get_tower_rate)
-            groups = [[request for request in candidates if request.model is model] for model in costs]
-            calls = [self._fill_call(group, costs, now_s, max_call_s) for group in groups]
-            selected, end_s = max([*calls, (selected, end_s)], key=itemgetter(1))
+        selected, finish_s = self._plan_call(timely, costs, now_s, max_call_s)
         if guests and len(selected) == len(timely):
-            safe_call_s = CALL_SLACK_SHARE * min([request.tower.slack_s for request in selected])
+            safe_call_s = _GUEST_CALL_SLACK_SHARE * min([request.tower.slack_s for request in selected])
             joined, _ = self._fill_call(selected + guests, costs, now_s, min(max_call_s, safe_call_s))
             selected, finish_s = (joined, math.inf) if joined[: len(selected)] == selected else (selected, finish_s)
         max_row_count = None
@@ -126,6 +117,42 @@ class Scheduler:
         remaining = _exclude_requests(all_requests, call.requests)
         self.queue = self._filter_timely(remaining, now_s + self.costs[call.model].predict_duration_s(call.row_count))
         return call, _exclude_requests(remaining, self.queue)
+
+    def _plan_call(
+        self, requests: list[QueuedRequest], costs: _Costs, now_s: float, max_call_s: float
+    ) -> tuple[list[QueuedRequest], float]:
+        """Return the next call, and when all `requests` are answered. That is infinity if some may be lost."""
+        if not requests:
+            return [], now_s
+        quiet, busy = _split_by_rate(requests)
+        mean_costs = {model: self.costs[model] for model in costs}
+        for ordered, plan_costs in [] if self.is_overloaded else [(requests, costs), (quiet + busy, mean_costs)]:
+            selected, end_s = self._fill_call(ordered, plan_costs, now_s, max_call_s)
+            finish_s = self._predict_finish_s(_exclude_requests(requests, selected), plan_costs, end_s, max_call_s)
+            if finish_s < math.inf:
+                return selected, finish_s
+        start_s, max_call_s = now_s + _FULL_CALL_MARGIN_S, max_call_s * self._get_margin_factor()
+        calls = [
+            self._plan_full_call(_filter_model(quiet, model), _filter_model(busy, model), costs, start_s, max_call_s)
+            for model in costs
+        ]
+        return max(calls, key=_compute_fair_value), math.inf
+
+    def _plan_full_call(
+        self, quiet: list[QueuedRequest], busy: list[QueuedRequest], costs: _Costs, start_s: float, max_call_s: float
+    ) -> list[QueuedRequest]:
+        """Return the longest call that has the `quiet` requests. Both lists are in order of deadline.
+
+        In an overload the earliest deadline is always near, so a busy tower's request must not shorten the call.
+        """
+        quiet, _ = self._fill_call(quiet, costs, start_s, max_call_s)
+        latest_first = sorted(quiet + busy, key=_get_deadline_s, reverse=True)
+        _, end_s = self._fill_call(latest_first, costs, start_s, max_call_s)
+        end_s = min([end_s] + [request.deadline_s for request in quiet if request.row_count])
+        split = bisect_left(busy, end_s, key=_get_deadline_s)
+        next_end_s = end_s + max_call_s  # A request that can wait for the next call yields to those that cannot.
+        fitting = sorted(busy[split:], key=lambda request: (request.deadline_s > next_end_s, request.tower.rows_per_s))
+        return self._fill_call(quiet + fitting + busy[:split][::-1], costs, start_s, max_call_s)[0]
 
     def _filter_timely(self, requests: list[QueuedRequest], start_s: float) -> list[QueuedRequest]:
         models = {request.model for request in requests}
@@ -166,10 +193,19 @@ class Scheduler:
 
 
 def _split_by_rate(requests: list[QueuedRequest]) -> tuple[list[QueuedRequest], list[QueuedRequest]]:
-    """Return the requests of towers that send far less than the busiest one, and the others."""
-    quiet_rate = max(map(_get_tower_rate, requests)) / 3
+    """Return the requests of towers that get far fewer answers than that of the median request, and the others."""
+    quiet_rate = _QUIET_RATE_SHARE * sorted(map(_get_tower_rate, requests))[len(requests) // 2]
     quiet = [request for request in requests if request.tower.rows_per_s < quiet_rate]
     return quiet, _exclude_requests(requests, quiet)
+
+
+def _compute_fair_value(requests: list[QueuedRequest]) -> float:
+    """Proportional fairness: a row counts less the more answers its tower gets."""
+    return sum([request.row_count / (1 + request.tower.rows_per_s) for request in requests])
+
+
+def _filter_model(requests: list[QueuedRequest], model: ServedModel) -> list[QueuedRequest]:
+    return [request for request in requests if request.model is model]
 
 
 def _exclude_requests(requests: list[QueuedRequest], excluded: list[QueuedRequest]) -> list[QueuedRequest]:

@@ -11,6 +11,7 @@ import numpy as np
 
 from cellcascade.hub.escalation.model_call import ModelCall
 from cellcascade.hub.escalation.request_server import RequestServer
+from cellcascade.hub.escalation.socket_backlog import SocketBacklog
 from cellcascade.link.datagram.raw_clock import measure_raw_offset_s
 from cellcascade.link.sockets import Arrival, receive_datagrams
 from cellcascade.model.spec import Floats
@@ -51,6 +52,10 @@ class ServingLoop:
         self._model_thread = (
             ThreadPoolExecutor(1, initializer=np.seterr, initargs=("ignore",)) if has_spare_processor else None
         )
+        self._backlog = SocketBacklog(host.socket)
+        self._backlog_count = 0
+        """The consecutive reads that have left datagrams in the socket."""
+        self._read_count = 0
         self._call_s = self._busy_s = self._model_time_s = 0.0
 
     def get_totals(self) -> dict[str, float]:
@@ -87,7 +92,7 @@ class ServingLoop:
         elapsed_s = host.get_time_s() - start_s
         self._busy_s += elapsed_s
         controller.totals.busy_s += elapsed_s
-        if server.has_backlog or server.scheduler.queue or server.responses:
+        if self._backlog_count or server.scheduler.queue or server.responses:
             return None
         self.busy_since_s = math.inf
         return controller.poll_interval_s - elapsed_s
@@ -110,15 +115,27 @@ class ServingLoop:
         self._model_time_s += self._call_s
 
     def _receive_requests(self) -> None:
-        """Read until the socket is empty, or until reading and answering would take as long as the longest call."""
-        host, server = self._host, self._server
-        end_s = host.get_time_s() + server.controller.max_call_s
+        """Read until the socket is empty, or until reading and answering would take half of the longest call.
+
+        Under a backlog, datagrams that have waited for longer than that call are shed.
+        """
+        host, server, max_call_s = self._host, self._server, self._server.controller.max_call_s
+        end_s, read_count, discard_count = host.get_time_s() + max_call_s / 2, 0, _READ_DATAGRAM_COUNT
         while True:
             arrivals, now_s = host.receive_datagrams(), host.get_time_s()
             server.add_datagrams(arrivals, now_s, measure_raw_offset_s())
-            if len(arrivals) < _READ_DATAGRAM_COUNT or now_s + server.scheduler.predict_response_time_s() > end_s:
-                server.has_backlog = len(arrivals) == _READ_DATAGRAM_COUNT
-                return
+            read_count += len(arrivals)
+            is_full = len(arrivals) == _READ_DATAGRAM_COUNT
+            if self._backlog_count and is_full and arrivals[-1][2] < now_s - max_call_s:
+                if self._backlog_count > 1:  # Discarding has not ended the backlog, as it would after a stall.
+                    self._backlog.limit_buffer(self._read_count, now_s)
+                discard_count *= 4
+                server.record_discarded_datagrams(self._backlog.discard_datagrams(discard_count))
+            if not is_full or now_s + server.scheduler.predict_response_time_s() > end_s:
+                break
+        self._backlog_count, self._read_count = self._backlog_count + 1 if is_full else 0, read_count
+        if drop_count := self._backlog.take_drop_count(now_s):
+            server.record_discarded_datagrams(drop_count)
 
     def _send_responses(self) -> None:
         if responses := self._server.responses:

@@ -4,6 +4,8 @@ import itertools
 import math
 import socket
 import struct
+import sys
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from heapq import heappop, heappush
@@ -13,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.config.fleet import Fleet
+from cellcascade.hub.escalation.socket_backlog import BUFFER_BYTES_PER_DATAGRAM
 from cellcascade.lab.history import TRAFFIC_BIN_NS, TRAFFIC_DTYPE
 from cellcascade.lab.network.links import LinkTable, get_access_state_bytes
 from cellcascade.lab.network.udp_relay import UDP_HEADER_BYTES
@@ -76,6 +79,24 @@ class DatagramSocket(VirtualSocket):
         self.arrival_s = 0.0
         """Of the datagram that was read last."""
         self._network = network
+        self._capacity, self._queued_count, self._dropped_count = MAX_QUEUED_DATAGRAMS, 0, 0
+
+    def setsockopt(self, level: int, option: int, size_bytes: int) -> None:
+        """The option is SO_RCVBUF. The datagrams that have arrived stay in a smaller buffer."""
+        self._drop_excess()
+        self._capacity = size_bytes // BUFFER_BYTES_PER_DATAGRAM
+
+    def getsockopt(self, level: int, option: int, size_bytes: int) -> bytes:
+        """The option is SO_MEMINFO, which ends with the number of dropped datagrams."""
+        return self._dropped_count.to_bytes(4, sys.byteorder).rjust(size_bytes, b"\0")
+
+    def _drop_excess(self) -> None:
+        """Drop what has arrived at a full buffer since the last read."""
+        self.messages.sort()
+        arrived_count = bisect_right(self.messages, (self.process.clock.now_s, math.inf))
+        self._queued_count = min(arrived_count, max(self._capacity, self._queued_count))
+        self._dropped_count += arrived_count - self._queued_count
+        del self.messages[self._queued_count : arrived_count]
 
     def sendto(self, datagram: bytes, address: Address) -> None:
         if self.process.is_alive:
@@ -85,6 +106,9 @@ class DatagramSocket(VirtualSocket):
     def recvfrom(self, size_bytes: int) -> tuple[bytes, Address]:
         if not self.messages or self.messages[0][0] > self.process.clock.now_s:
             raise BlockingIOError
+        if self._capacity < MAX_QUEUED_DATAGRAMS:
+            self._drop_excess()
+            self._queued_count -= 1
         self.arrival_s, _, datagram, address = heappop(self.messages)
         self.process.spend_cpu(self.process.datagram_s)
         return datagram, address

@@ -181,8 +181,7 @@ class WorkerSelector:
             worker.position = max(worker.position, self._position - 8 * stride) + stride
             self._position = max(self._position, worker.position - stride)
             if rate_limit := worker.advice.rate_limit:  # The credit may become negative, so that no batch is split.
-                start_s = max(worker.credit_start_s, now_s - _MAX_CREDIT_S) + row_count / rate_limit
-                worker.credit_start_s = min(start_s, now_s + _CREDIT_RESERVE_S)
+                worker.credit_start_s = max(worker.credit_start_s, now_s - _MAX_CREDIT_S) + row_count / rate_limit
         return overdue_s
 
     def record_response(self, worker: HubWorker, exchange: Exchange, advice: Advice | None) -> None:
@@ -202,6 +201,10 @@ class WorkerSelector:
         if advice:
             if not worker.advice.rate_limit:  # A full bucket at every tower would prolong an overload.
                 worker.credit_start_s = exchange.arrival_s - _CREDIT_RESERVE_S / 2
+            elif advice.rate_limit and (debt_s := worker.credit_start_s - exchange.arrival_s) > 0:
+                worker.credit_start_s += debt_s * (
+                    worker.advice.rate_limit / advice.rate_limit - 1
+                )  # A debt is in rows.
             worker.advice = advice
         if worker.is_ready != (advice is not None) or exchange.arrival_s > overdue_s:
             worker.is_ready = advice is not None

@@ -152,14 +152,24 @@ class CoreClient:
         return (await self._run_command(messages.ROLL_BACK, request, timeout_s)).generation
 
     async def promote_import(
-        self, selector: str = "", *, is_held: bool = False, on_wait: Callable[[], None] = lambda: None
+        self,
+        selector: str = "",
+        *,
+        is_held: bool = False,
+        first_generation: int = 0,
+        on_wait: Callable[[], None] = lambda: None,
     ) -> int:
-        """Start the next wave once the last has passed, or the trial of a shadow. Return the generation in trial."""
+        """Start the next wave once the last has passed, or the trial of a shadow. Return the generation in trial.
+
+        `first_generation` names the rollout. By default, it is the open one.
+        """
         await self.list_generations(1)  # Unlike `get_status`, this waits for a recovering core.
         status = await self.get_status()
         if not (status.rollout and status.release and (rollout := status.release.rollout)):
             raise InputError("no import is held or in a shadow run; `cellcascade generations` shows the verdicts")
-        request = messages.PromoteRequest(secrets.token_hex(16), rollout.first_generation, selector, is_held)
+        request = messages.PromoteRequest(
+            secrets.token_hex(16), first_generation or rollout.first_generation, selector, is_held
+        )
         while not (generation := (await self.call_leader(messages.PROMOTE, request)).generation):
             on_wait()
         await self._confirm_command(Confirmation(request.request_id, awaits_import=True))

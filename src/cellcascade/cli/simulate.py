@@ -12,6 +12,7 @@ def simulate(
     seeds: Annotated[int, typer.Option(min=1, max=1_000_000, help="Number of consecutive seeds.")] = 1,
     seed: Annotated[int, typer.Option(min=0, help="The first seed.")] = 0,
     jobs: Annotated[int | None, typer.Option(min=1, max=1024, help="Processes. The default is one per core.")] = None,
+    rollouts: Annotated[bool, typer.Option("--rollouts", help="Also hold, promote and shadow imports.")] = False,
     trace: Annotated[bool, typer.Option("--trace", help="Print every log event to standard error.")] = False,
     as_json: Annotated[bool, typer.Option("--json", help="Print the summary as one JSON object.")] = False,
 ) -> None:
@@ -31,15 +32,15 @@ def simulate(
     process_count = 1 if trace else min(seeds, jobs or len(os.sched_getaffinity(0)))
     pool = ProcessPoolExecutor(process_count, multiprocessing.get_context("fork"))
     try:
-        results = pool.map(partial(simulate_seed, log_sink=_print_event if trace else None), range(seed, seed + seeds))
+        run_seed = partial(simulate_seed, log_sink=_print_event if trace else None, has_rollouts=rollouts)
+        results = pool.map(run_seed, range(seed, seed + seeds))
         for result in track(results, "Simulating", seeds, console=console, transient=True, disable=trace):
             totals.update(result.counts)
             max_convergence_s = max(max_convergence_s, result.convergence_s)
             if not result.has_passed:
                 failed_seeds.append(result.seed)
-                console.print(
-                    f"Seed {result.seed} failed. Replay: cellcascade lab simulate --seed {result.seed} --trace"
-                )
+                options = f"--seed {result.seed} --trace{' --rollouts' if rollouts else ''}"
+                console.print(f"Seed {result.seed} failed. Replay: cellcascade lab simulate {options}")
                 for promise, examples in result.violations.examples.items():
                     console.print(f"  {promise}: {examples[0]}")
                 if result.error:

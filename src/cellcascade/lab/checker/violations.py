@@ -15,8 +15,8 @@ Promise = Literal[
     "convergence",
     "link_budget",
 ]
-SimulatedPromise = Literal["command_durability"]
-"""Only the simulation checks it, so a lab report has no count for it."""
+SimulatedPromise = Literal["command_durability", "held_import"]
+"""Only the simulation checks these, so a lab report has no count for them."""
 MAX_EXAMPLES = 12
 
 

@@ -36,6 +36,8 @@ class SimulationChecker:
         """Those of them that then started without a watermark. Only they may go back to one of `unordered_numbers`."""
         self.commands = CommandChecker()
         self.decisions: list[tuple[str, LabelledRows, Records]] = []
+        self.activations: list[tuple[str, int, float]] = []
+        """The tower, the generation and the time of each."""
         self.served_generations: dict[str, int] = {}
         """The newest generation that each tower's or hub machine's current process serves."""
         self._loop, self._nodes = network.loop, network.nodes
@@ -66,6 +68,8 @@ class SimulationChecker:
             self._unbounded_ids.add(node_id)
         elif event["event"] in ("core_state_confirmed", "core_state_recovered", "hub_set_changed"):
             self._record_epoch(node_id)
+        elif event["event"] == "generation_activated":
+            self.activations.append((node_id, generation, self._loop.time()))
         match event["event"]:
             case "node_started":
                 self.served_generations.pop(node_id, None)

@@ -11,10 +11,15 @@ MODELS = "models"
 PAUSE = "pause"
 REVOCATIONS = "revocations"
 EXCLUSION = "exclusion"
+WAVES = "the number of waves"
 
 
 def format_pin_subject(generation: int) -> str:
     return f"pin {generation}"
+
+
+def format_waves_subject(first_generation: int) -> str:
+    return f"{WAVES} of generation {first_generation}"
 
 
 @dataclass
@@ -22,7 +27,7 @@ class Command:
     value: int
     """For MODELS, the generation that the command has created. For REVOCATIONS, the settings version.
 
-    For the pause and a pin, whether it sets that.
+    For the pause and a pin, whether it sets that. For WAVES, the least number that the rollout then has.
     """
     client: VirtualNode
     """The operator's process, which runs only this command."""
@@ -75,8 +80,9 @@ class CommandChecker:
         if is_revocable:
             self._revocable_numbers.add(number)
 
-    def count_confirmed_commands(self) -> int:
-        return sum(item.confirmed_s < math.inf for commands in self.commands.values() for item in commands)
+    def count_confirmed_commands(self, subject_prefix: str = "") -> int:
+        selected = (commands for subject, commands in self.commands.items() if subject.startswith(subject_prefix))
+        return sum(item.confirmed_s < math.inf for commands in selected for item in commands)
 
     def count_waived_commands(self) -> int:
         commands = (item for subject, items in self.commands.items() if subject != EXCLUSION for item in items)
@@ -116,6 +122,11 @@ class CommandChecker:
             if subject == MODELS:
                 actual = observation.lineage
                 is_lost = self._commit_indices[actual] < self._commit_indices[last.value]
+            elif subject.startswith(WAVES):
+                rollout = release.rollout
+                actual = len(rollout.waves) if rollout else 0
+                is_open = rollout is not None and subject == format_waves_subject(rollout.first_generation)
+                is_lost = is_open and actual < last.value
             elif subject == REVOCATIONS:
                 actual = release.revocations_version
                 is_lost = actual < last.value

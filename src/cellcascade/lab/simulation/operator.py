@@ -37,6 +37,8 @@ class SimulatedOperator:
         self._client = CoreClient(network.fleet, self._node, timeout_s=1)
         self._backups: list[VirtualDisk] = []
         self._excluded_hub_ids: set[str] = set()
+        self.named_rollbacks: list[tuple[int, float]] = []
+        """The generation and the time of each `rollback --to`."""
 
     async def read_release(self) -> Release | None:
         """Return the release of a core that accepts commands, or None."""
@@ -71,7 +73,7 @@ class SimulatedOperator:
         await self._random.choices(commands, (5, 2, 2, 1, 1))[0]()
 
     async def set_paused(self, is_paused: bool) -> None:
-        await self._run_command(subjects.PAUSE, is_paused, lambda client: client.set_paused(is_paused))
+        await self.run_command(subjects.PAUSE, is_paused, lambda client: client.set_paused(is_paused))
 
     async def exclude_hubs(self, hub_ids: list[str]) -> None:
         self._excluded_hub_ids.update(hub_ids)
@@ -80,7 +82,7 @@ class SimulatedOperator:
         async def send_exclusion(client: CoreClient) -> None:
             await client.call_leader(EXCLUDE_HUBS, exclusion)
 
-        await self._run_command(subjects.EXCLUSION, True, send_exclusion)
+        await self.run_command(subjects.EXCLUSION, True, send_exclusion)
 
     def handle_hub_loss(self, hub_id: str) -> None:
         self._checker.record_hub_loss(hub_id)
@@ -97,10 +99,11 @@ class SimulatedOperator:
         if self._backups:
             numbers = await self._call_core(restore_backup(self._client, self._random.choice(self._backups[-3:])))
             if numbers and self._random.random() < 0.5:
-                await self._roll_back(self._random.choice(numbers))
+                self.named_rollbacks.append((number := self._random.choice(numbers), self._network.loop.time()))
+                await self._roll_back(number)
 
     async def _roll_back(self, to: int | None = None) -> None:
-        await self._run_command(subjects.MODELS, 0, lambda client: client.roll_back(to))
+        await self.run_command(subjects.MODELS, 0, lambda client: client.roll_back(to))
 
     async def _publish_models(self) -> None:
         """Import a pair of another shape. It must stay released if it has no trial."""
@@ -110,13 +113,13 @@ class SimulatedOperator:
             number = await client.publish_models(pair, skip_validation=True, skip_canary=skip_canary)
             return number if skip_canary else 0
 
-        await self._run_command(subjects.MODELS, 0, publish_pair)
+        await self.run_command(subjects.MODELS, 0, publish_pair)
 
     async def _toggle_pin(self) -> None:
         if release := await self.read_release():
             number = self._random.choice((release.released, *release.pinned))
             is_pinned, subject = number not in release.pinned, subjects.format_pin_subject(number)
-            await self._run_command(subject, is_pinned, lambda client: client.set_pinned(number, is_pinned))
+            await self.run_command(subject, is_pinned, lambda client: client.set_pinned(number, is_pinned))
 
     async def _toggle_pause(self) -> None:
         if release := await self.read_release():
@@ -127,9 +130,9 @@ class SimulatedOperator:
         version = len(self._checker.commands[subjects.REVOCATIONS]) + 1
         for core_id in self._network.fleet.cores_by_id:
             self._network.nodes[core_id].context.revocations_version = version
-        await self._run_command(subjects.REVOCATIONS, version, lambda client: client.confirm_revocations(version))
+        await self.run_command(subjects.REVOCATIONS, version, lambda client: client.confirm_revocations(version))
 
-    async def _run_command(self, subject: str, value: int, run: Callable[[CoreClient], Awaitable[int | None]]) -> None:
+    async def run_command(self, subject: str, value: int, run: Callable[[CoreClient], Awaitable[int | None]]) -> None:
         """Record the command for the checker. A generation that `run` returns replaces `value`."""
         loop, node = self._network.loop, VirtualNode(self._network, OPERATOR_ID, lambda node: asyncio.sleep(0))
         timeout_s = min(self._get_period_s(), DEFAULT_TIMEOUT_S)
@@ -147,12 +150,13 @@ class SimulatedOperator:
         fleet, nodes = self._network.fleet, self._network.nodes
         if (state := SimulatedArchive(nodes).read_state(fleet)) is None:
             return set()
-        counts, sequence = Counter[str](), get_command_sequence(state.release, subject)
+        stored_subject = subjects.MODELS if subject.startswith(subjects.WAVES) else subject
+        counts, sequence = Counter[str](), get_command_sequence(state.release, stored_subject)
         for machine_id in fleet.machines_by_id:
             with contextlib.suppress(KeyError, InputError):
                 release = verify_record(decode_signed(nodes[machine_id].disk.files[RELEASE_FILE]), Release, KEYRING)
                 has_models = subject != subjects.MODELS or nodes[machine_id].context.metrics["generation"] == value
-                if has_models and get_command_sequence(release, subject) == sequence:
+                if has_models and get_command_sequence(release, stored_subject) == sequence:
                     counts[fleet.get_hub(machine_id).id] += 1
         return {hub_id for hub_id, count in counts.items() if count >= 2}
 

@@ -1,7 +1,10 @@
 """Draws the topology, the settings and the time scale of one simulated run from its seed."""
 
+import dataclasses
 from dataclasses import dataclass
 from random import Random
+
+from msgspec.structs import replace
 
 from cellcascade.config.deltas import DeltaSettings
 from cellcascade.config.distribution import DistributionSettings
@@ -86,3 +89,10 @@ def draw_plan(seed: int) -> Plan:
     )
     duration_s = LONG_DURATION_S if is_long else SHORT_PERIOD_COUNT * period_s
     return Plan(fleet, duration_s, random.random() < 0.5, random.choice((0, 0, 0.5, 1)))
+
+
+def allow_waves(plan: Plan) -> Plan:
+    """Return `plan` with the time and the reports that a wave of one tower needs to pass."""
+    release = replace(plan.fleet.release, canary_min_decisions=1, canary_timeout_s=4 * plan.period_s)
+    fleet = replace(plan.fleet, release=release, telemetry=TelemetrySettings(report_interval_s=plan.poll_interval_s))
+    return dataclasses.replace(plan, fleet=fleet)

@@ -15,13 +15,15 @@ from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.lab.checker.violations import Violations
 from cellcascade.lab.simulation import runbook
 from cellcascade.lab.simulation.checker import SimulationChecker
+from cellcascade.lab.simulation.command_checker import WAVES
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_core, run_simulated_hub
 from cellcascade.lab.simulation.fault_model import FaultModel
 from cellcascade.lab.simulation.faults import FaultInjector
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import MAX_DELAY_S, VirtualNetwork
 from cellcascade.lab.simulation.operator import OPERATOR_ID, SimulatedOperator
-from cellcascade.lab.simulation.plan import draw_plan
+from cellcascade.lab.simulation.plan import allow_waves, draw_plan
+from cellcascade.lab.simulation.rollouts import RolloutOperator
 from cellcascade.lab.simulation.store import Clusters
 from cellcascade.lab.simulation.workload import create_model_pair
 from cellcascade.node.log import LogSink
@@ -49,10 +51,11 @@ class SeedResult:
 
 
 class Simulation:
-    def __init__(self, seed: int, log_sink: LogSink | None = None) -> None:
+    def __init__(self, seed: int, log_sink: LogSink | None = None, has_rollouts: bool = False) -> None:
+        """Any further call changes the order of all later events, so rollouts are a second run of a seed."""
         self._seed = seed
         self._log_sink = log_sink
-        self._plan = draw_plan(seed)
+        self._plan = allow_waves(draw_plan(seed)) if has_rollouts else draw_plan(seed)
         self._loop = VirtualLoop(seed)
         self._network = VirtualNetwork(self._loop, self._plan.fleet, self._handle_event)
         self._network.has_core_archive = self._plan.has_core_archive
@@ -62,6 +65,8 @@ class Simulation:
         self._recovery_count = 0
         self._add_nodes()
         self._operator = SimulatedOperator(self._network, self._checker.commands)
+        self._has_rollouts = has_rollouts
+        self._rollouts = RolloutOperator(self._network, self._operator, self._checker, Random(f"rollouts {seed}"))
         self._faults = FaultInjector(
             FaultModel(self._plan, self._network, self._operator, self._checker.has_core_read_back)
         )
@@ -83,6 +88,7 @@ class Simulation:
             "deltas_folded": len(checker.folded_ids),
             "deltas_archived": checker.count_archived_deltas(),
             "commands_confirmed": checker.commands.count_confirmed_commands(),
+            "promotions_confirmed": checker.commands.count_confirmed_commands(WAVES),
             "core_recoveries": self._recovery_count,
             "deltas_refused": len(checker.refused_ids),
             "decisions": sum(len(records) for *_, records in checker.decisions),
@@ -114,6 +120,8 @@ class Simulation:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout_at(self._plan.fault_duration_s), asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._monitor_commands())
+                if self._has_rollouts:
+                    tasks.create_task(self._rollouts.run())
                 await self._faults.run()
         self._handle_event({"event": "faults_ended", "node": OPERATOR_ID})
         await asyncio.sleep(MAX_DELAY_S)  # A delayed message may still commit a generation.
@@ -122,6 +130,7 @@ class Simulation:
             if await self._wait_until_empty(self._list_core_problems, CONVERGENCE_LIMIT_S):
                 await self._wait_for_convergence(first_operator)
                 self._checker.check_final_state()
+                self._rollouts.check_activations()
         finally:
             await cancel_tasks([repairs])
 
@@ -138,12 +147,14 @@ class Simulation:
                 CONVERGENCE_LIMIT_S / 6, runbook.delete_unreadable_verdicts, self._network
             )
             deletion = asyncio.create_task(self._delete_unreadable_deltas())
+            promotions = [asyncio.create_task(self._rollouts.end_holds())] if self._has_rollouts else []
             period_count = 3 + self._checker.count_unfolded_lineages()  # A period folds one replaced lineage.
             timeout_s = CONVERGENCE_LIMIT_S + period_count * self._plan.period_s
             await self._wait_until_empty(self._list_unfinished_work, timeout_s)
             archive_task.cancel()
             table_deletion.cancel()
-            deletion.cancel()
+            for task in (deletion, *promotions):
+                task.cancel()
 
     async def _resume_releases(self, operator: CoreClient, deadline_s: float) -> None:
         """The condition `no_hub_quorum` is delayed, so the runbook's repair may follow the first attempt."""
@@ -248,5 +259,5 @@ class Simulation:
         ]
 
 
-def simulate_seed(seed: int, log_sink: LogSink | None = None) -> SeedResult:
-    return Simulation(seed, log_sink).run()
+def simulate_seed(seed: int, log_sink: LogSink | None = None, has_rollouts: bool = False) -> SeedResult:
+    return Simulation(seed, log_sink, has_rollouts).run()

@@ -28,7 +28,7 @@ async def replace_running_core(model, node):
             client.transport.peers = old_nodes
             await client.set_paused(not release.paused)
 
-        await operator._run_command(PAUSE, not release.paused, command_old_core)
+        await operator.run_command(PAUSE, not release.paused, command_old_core)
     finally:
         old.power_off()
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import sys
 from collections.abc import Mapping
+from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -17,11 +18,20 @@ from cellcascade.cli.options import (
     print_result,
 )
 from cellcascade.cli.tables import format_fields, format_share, format_table, remove_control_characters
+from cellcascade.generation.history import RolloutProgress
 from cellcascade.generation.operator_messages import CoreStatus
+from cellcascade.generation.rollout import ALL_TOWERS, CANARIES
 from cellcascade.link.rpc import CallError, Empty
 from cellcascade.model.training.scores import Quality
 from cellcascade.telemetry.escalations import BUCKET_BOUNDS_MS, STAGES, StageTime
-from cellcascade.telemetry.problems import build_node_document, build_status_document, has_read_state, list_problems
+from cellcascade.telemetry.problems import (
+    build_node_document,
+    build_status_document,
+    has_read_state,
+    list_notices,
+    list_problems,
+)
+from cellcascade.telemetry.state_search import WORST_QUERY
 from cellcascade.telemetry.summary import (
     GET_FLEET_SUMMARY,
     LIST_TOWERS,
@@ -45,7 +55,9 @@ UNKNOWN = "?"
 def show_status(
     query: Annotated[
         str | None,
-        typer.Argument(help="List a hub's nodes, one node, or the nodes whose ID, host, condition or version matches."),
+        typer.Argument(
+            help="A hub, a node, a selector such as region=west, a state such as degraded, or text to search for."
+        ),
     ] = None,
     fleet: FleetOption = DEFAULT_FLEET_PATH,
     credentials: CredentialsOption = None,
@@ -78,8 +90,8 @@ def show_status(
     call_core(fleet, credentials, report_status)
 
 
-def _format_status(core: CoreStatus | None, summary: FleetSummary) -> str:
-    towers, traffic, nodes = summary.towers, summary.towers.traffic, summary.nodes
+def _describe_towers(towers: TowerGroup, has_outage: bool = False) -> dict[str, str]:
+    traffic = towers.traffic
     rates = {
         "Decisions": f"{_format_rate(traffic.decisions_per_s)}/s",
         "Low confidence": format_share(traffic.low_confidence_share, 1),
@@ -93,12 +105,18 @@ def _format_status(core: CoreStatus | None, summary: FleetSummary) -> str:
     }
     if traffic.decisions_per_s is None:
         rates = dict.fromkeys(rates, "unknown")
-    elif summary.has_outage:
+    elif has_outage:
         rates = {name: f"unknown; on the connected towers: {text or 'none'}" for name, text in rates.items()}
+    generations = f"; {_format_generations(towers)}" if towers.generation_counts else ""
+    return {"Towers": f"{towers.connected_count:,} of {towers.tower_count:,} connected{generations}"} | rates
+
+
+def _format_status(core: CoreStatus | None, summary: FleetSummary) -> str:
+    towers, nodes = summary.towers, summary.nodes
+    worst = ", ".join(f"{tower.id} ({tower.failures_per_s:,.1f} failures/s)" for tower in summary.worst_towers[:3])
     facts = {
-        "Towers": f"{towers.connected_count:,} of {towers.tower_count:,} connected"
-        + (f"; {_format_generations(towers)}" if towers.generation_counts else ""),
-        **rates,
+        **_describe_towers(towers, summary.has_outage),
+        "Worst towers": worst and f"{worst}; `status {WORST_QUERY}` lists more",
         "Standbys": _format_standbys(towers) and f"{_format_standbys(towers)}; `status standby_STATE` lists the towers",
         "Software": _format_versions(nodes.software_versions),
         "Settings": _format_versions(nodes.settings_versions),
@@ -106,10 +124,12 @@ def _format_status(core: CoreStatus | None, summary: FleetSummary) -> str:
     if count := nodes.volatile_watermark_count:
         facts["Watermarks"] = f"not persistent on {count:,} nodes; `status {VOLATILE_WATERMARK_QUERY}` lists them"
     problems = [f"{problem.severity.upper()}: {problem.text}" for problem in list_problems(core, summary)]
+    for notice in list_notices(core):
+        problems.append(f"NOTE: {datetime.fromtimestamp(notice.timestamp_seconds, UTC):%H:%M:%SZ} {notice.text}")
     return _join_sections(
         "\n".join(map(remove_control_characters, problems)),
         format_fields((_describe_core(core) if core else {}) | facts),
-        format_table([_describe_hub(hub) for hub in summary.hubs]),
+        format_table([_describe_hub(hub, summary.hub_quality_generation) for hub in summary.hubs]),
     )
 
 
@@ -120,6 +140,8 @@ def _describe_core(core: CoreStatus) -> dict[str, object]:
             f"generation {core.release.released}, head {core.release.head}, canary {core.release.canary or 'none'}"
         )
     facts: dict[str, object] = {"Leader": core.leader_id, "Release": release + (" (paused)" if core.paused else "")}
+    if core.rollout:
+        facts |= _describe_rollout(core.rollout)
     if trial := core.trial:
         facts["Trial"] = (
             f"generation {trial.generation}, stage {trial.stage}, {trial.elapsed_s:.0f} s: {trial.passed_count} of "
@@ -142,13 +164,26 @@ def _describe_core(core: CoreStatus) -> dict[str, object]:
     return facts | {"Queued deltas": f"{core.queued_delta_count:,}" if has_read_state(core) else "unknown"}
 
 
-def _describe_hub(hub: HubSummary) -> dict[str, object]:
+def _describe_rollout(rollout: RolloutProgress) -> dict[str, str]:
+    facts = {"Rollout": f"generation {rollout.generation}, {rollout.state}"}
+    for number, wave in enumerate(rollout.waves, start=1):
+        name = {CANARIES: "canaries", ALL_TOWERS: "all others"}.get(wave.selector, wave.selector)
+        facts[f"Wave {number}"] = f"{name}: {wave.tower_count:,} towers, {'passed' if wave.has_passed else 'in trial'}"
+    if shadow := rollout.shadow:
+        facts["Shadow run"] = f"{shadow.selector}: {shadow.reporting_count:,} of {shadow.tower_count:,} towers report"
+        for line in shadow.describe():
+            decision_type, _, text = line.partition(": ")
+            facts[f"Shadow, {decision_type}"] = text
+    return facts
+
+
+def _describe_hub(hub: HubSummary, hub_generation: int | None) -> dict[str, object]:
     misses_per_s = hub.towers.traffic.misses_per_s
     tower_figures = {
         "decisions/s": _format_rate(hub.towers.traffic.decisions_per_s),
         "on time": format_share(hub.towers.traffic.on_time_share, 2),
         "main miss cause": max(misses_per_s, key=misses_per_s.__getitem__, default=None),
-        **_describe_quality(hub.towers),
+        **_describe_quality(hub.towers, hub_generation),
         "standbys": _format_standbys(hub.towers),
     }
     hub_figures = {
@@ -177,16 +212,23 @@ def _format_nodes(nodes: TowerList) -> str:
         for node in listed
         for name, explanation in node.conditions.items()
     ]
-    qualities = {"Tower model": nodes.quality, "Hub model": nodes.hub_quality}
+    facts = _describe_towers(nodes.group) if nodes.group and nodes.group.tower_count > 1 else {}
+    facts |= {f"Tower model, generation {key}": _format_quality(quality) for key, quality in nodes.qualities.items()}
+    if nodes.hub_quality:
+        facts[f"Hub model, generation {nodes.hub_quality_generation or UNKNOWN}"] = _format_quality(nodes.hub_quality)
     return _join_sections(
-        *(format_table([_describe_node(role, node) for node in group]) for role, group in groups.items() if group),
+        *(
+            format_table([_describe_node(role, node, nodes) for node in group])
+            for role, group in groups.items()
+            if group
+        ),
         f"{nodes.omitted_count:,} more towers match." if nodes.omitted_count else "",
-        format_fields({name: _format_quality(quality) for name, quality in qualities.items() if quality}),
+        format_fields(facts) if listed else "No node matches.",
         format_table(conditions) if conditions else "",
     )
 
 
-def _describe_node(role: str, node: NodeSummary) -> dict[str, object]:
+def _describe_node(role: str, node: NodeSummary, nodes: TowerList) -> dict[str, object]:
     fields: dict[str, object] = {"state": "connected"}
     if role != "core":
         fields = {
@@ -213,7 +255,7 @@ def _describe_node(role: str, node: NodeSummary) -> dict[str, object]:
             "link loss": format_share(node.loss_ratio, 2),
             "mtu": node.mtu_bytes,
             f"{'/'.join(STAGES)} ms": "/".join(f"{time.mean_ms:.1f}" for time in node.traffic.stage_times.values()),
-            **_describe_quality(node),
+            **_describe_quality(node, nodes.hub_quality_generation),
             "unsent deltas": node.outbox_deltas,
             "shed": format_share(node.traffic.shed_share, 2) if node.traffic.shed_share else "",
             "errors": _format_rates(node.traffic.errors_per_s),
@@ -222,13 +264,17 @@ def _describe_node(role: str, node: NodeSummary) -> dict[str, object]:
         }
     if node.generation is None:
         fields = {name: UNKNOWN if index else "disconnected" for index, name in enumerate(fields)}
+    if role == "tower" and any(tower.labels for tower in nodes.towers):
+        fields["labels"] = ",".join(f"{name}={value}" for name, value in node.labels.items())
     return {role: node.id, **fields}
 
 
-def _describe_quality(towers: TowerGroup | NodeSummary) -> dict[str, object]:
+def _describe_quality(towers: TowerGroup | NodeSummary, hub_generation: int | None) -> dict[str, object]:
+    """The tower loss is that of the generations in the same row."""
     return {
         "tower loss": towers.quality and f"{towers.quality.log_loss:.3f}",
-        "hub loss": towers.hub_quality and f"{towers.hub_quality.log_loss:.3f}",
+        f"hub loss of {hub_generation}" if hub_generation else "hub loss": towers.hub_quality
+        and f"{towers.hub_quality.log_loss:.3f}",
     }
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Container, Mapping
 
@@ -13,6 +14,7 @@ from cellcascade.node.context import NodeContext
 from cellcascade.telemetry.decision_messages import DecisionQuery
 from cellcascade.telemetry.messages import REPORT_CORE, REPORT_HUB, HubReport, NodeReport, ReportResponse, decode_report
 from cellcascade.telemetry.node_reports import HubTotals, NodeReports, add_report, sum_scores
+from cellcascade.telemetry.state_search import find_by_state, is_state_query
 from cellcascade.telemetry.summarizer import FleetSummarizer, HubResult
 from cellcascade.telemetry.summary import GET_FLEET_SUMMARY, LIST_TOWERS, FleetSummary, TowerList, TowerQuery
 
@@ -28,15 +30,19 @@ MAX_CONNECTION_CHANGE = 0.02
 """A hub's summary is renewed on demand if a larger share of its towers has connected or disconnected since."""
 MAX_ON_DEMAND_S = 0.3
 """After this time, a request gets the old summaries of the remaining hubs."""
+MAX_SEARCH_TIME_SHARE = 0.03
+"""A search with omitted towers is repeated only this often, although an open dialog asks for it every 2 s."""
 
 
 class FleetStatus:
     def __init__(self, context: NodeContext, router: Router) -> None:
         self.hub_scores: dict[str, Scores] = {}
         """By tower ID, the hub model's scores on the samples of the last round that this site folded."""
+        self.hub_scores_generation: int | None = None
         self.is_generation_healthy: Callable[[int], bool] = lambda generation: True
         """Set by the releaser. A tower's reports of a healthy generation are kept until a newer one is healthy."""
         self.list_served_generations: Callable[[], list[int]] = list
+        """The released generation is first."""
         self.watched_ids: Container[str] = ()
         """The towers of which the current trial needs every report."""
         self.list_queries: Callable[[str, HubReport], list[DecisionQuery]] = lambda machine_id, report: []
@@ -54,6 +60,8 @@ class FleetStatus:
         self._summary: FleetSummary | None = None
         self._summary_time_s = -math.inf
         self._summary_lock = asyncio.Lock()
+        self._searches: dict[str, tuple[float, TowerList]] = {}
+        """By query, a large result and the time at which it expires."""
         router.add_handler(REPORT_HUB, self._handle_report)
         router.add_handler(REPORT_CORE, self._handle_core_report)
         router.add_handler(GET_FLEET_SUMMARY, self._handle_summary_request)
@@ -117,7 +125,28 @@ class FleetStatus:
             return self._summary
 
     def create_summarizer(self) -> FleetSummarizer:
-        return FleetSummarizer(self._context.fleet, self.get_connected_nodes(), self.hub_scores)
+        nodes = self.get_connected_nodes()
+        return FleetSummarizer(self._context.fleet, nodes, self.hub_scores, self.hub_scores_generation)
+
+    async def list_towers(self, text: str) -> TowerList:
+        loop, query = asyncio.get_running_loop(), text.strip().lower()
+        self._expire_nodes()
+        self._searches = {key: entry for key, entry in self._searches.items() if entry[0] > loop.time()}
+        if query in self._searches:
+            return self._searches[query][1]
+        is_id = self._fleet.get_role(query) or query in self._fleet.hubs_by_id
+        summary = await self.get_summary() if is_state_query(query) and not is_id else None
+        summarizer, start_s = self.create_summarizer(), time.thread_time()
+        released = next(iter(self.list_served_generations()), 0)
+        node_ids = find_by_state(summarizer.fleet, summary, released, query) if summary else summarizer.find_nodes(text)
+        steps, busy_s = summarizer.describe_nodes(node_ids), 0.0
+        while (result := next(steps)) is None:
+            busy_s += time.thread_time() - start_s
+            await asyncio.sleep(0)
+            start_s = time.thread_time()
+        if result.omitted_count:
+            self._searches[query] = loop.time() + busy_s / MAX_SEARCH_TIME_SHARE, result
+        return result
 
     def store_core_report(self, node_id: str, report: NodeReport) -> None:
         self._store_report(node_id, report, asyncio.get_running_loop().time())
@@ -184,7 +213,7 @@ class FleetStatus:
         return await self.get_summary()
 
     async def _handle_tower_query(self, peer: Peer, query: TowerQuery) -> TowerList:
-        return self.create_summarizer().list_towers(query.id)
+        return await self.list_towers(query.id)
 
     def _store_report(self, node_id: str, report: NodeReport, now_s: float) -> None:
         reports = self._reports.get(node_id)
@@ -200,7 +229,7 @@ class FleetStatus:
         """Delete the nodes that the fleet file no longer lists, and disconnect those without a recent report."""
         fleet, times_s = self._context.fleet, self._contact_times_s
         if fleet is not self._fleet:
-            self._fleet = fleet
+            self._fleet, self._summary, self._searches = fleet, None, {}
             self._results_by_hub_id.clear()
             for node_id in [node_id for node_id in self._reports if fleet.get_role(node_id) is None]:
                 for table in (self._reports, self._counted_reports, self._connected, times_s):

@@ -23,6 +23,7 @@ from cellcascade.errors import InputError
 from cellcascade.generation import commands
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
+from cellcascade.generation.history import OPERATOR_ROLLBACK_PREFIX
 from cellcascade.generation.manifest import Manifest
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Empty, Peer, RetryLaterError, Router
@@ -155,7 +156,7 @@ class OperatorService:
                 target = await load_archived_generation(self._context, self._keyring, base, number)
             log_command(self._context.log, peer.node_id, "rollback", "started", to=number)
             base = base.replace_state(self._releaser.add_current_scores(base.state))
-            cause = f"rollback by {peer.node_id}"
+            cause = OPERATOR_ROLLBACK_PREFIX + peer.node_id
             with self._leadership.resign_on_disk_error():
                 manifest = await commit_rollback(self._replica, base, target, cause, request_id=request.request_id)
             generation = manifest.number

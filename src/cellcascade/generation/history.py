@@ -8,6 +8,8 @@ from cellcascade.generation.comparison import Comparison
 from cellcascade.generation.manifest import GenerationKind
 from cellcascade.model.training.scores import Quality, Scores, summarize_scores
 
+OPERATOR_ROLLBACK_PREFIX = "rollback by "
+"""It begins the `cause` of such a generation, and the operator's ID follows."""
 SCORED_MODELS = ("tower", "hub", "tower_only", "cascade")
 
 Verdict = Literal["in_trial", "healthy", "unverified", "unhealthy", "rejected", "withheld", "rolled_back", "replaced"]

@@ -1,12 +1,13 @@
 """The problems that `cellcascade status` and the dashboard list first, and the status document that contains them."""
 
+import time
 from collections.abc import Iterator, Sequence
 from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
-from cellcascade.generation.history import ReleaseRecord
+from cellcascade.generation.history import OPERATOR_ROLLBACK_PREFIX, ReleaseRecord
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.telemetry.messages import DRIFT_CONDITION
 from cellcascade.telemetry.summary import FleetSummary, HubSummary, NodeSummary, StandbyState, TowerGroup, TowerList
@@ -15,6 +16,7 @@ MIN_ON_TIME_SHARE = 0.99
 MIN_CONNECTED_SHARE = 0.95
 MAX_ERROR_SHARE = 0.001
 MAX_SHED_SHARE = 0.001
+NOTICE_DURATION_S = 3600
 _MAX_LISTED_COUNT = 3
 _STANDBY_PROBLEMS: dict[StandbyState, str] = {
     "active": "Towers on their standby",
@@ -29,11 +31,38 @@ class Problem(msgspec.Struct, frozen=True):
     """The argument of `cellcascade status` that shows the details."""
 
 
+class Notice(msgspec.Struct, frozen=True, order=True):
+    """A recent event that needs no action, but that other operators should know of."""
+
+    timestamp_seconds: float
+    text: str
+
+
+def list_notices(core: CoreStatus | None) -> list[Notice]:
+    """Return the last rollbacks of operators and refused imports, newest first."""
+    notices = [
+        Notice(
+            record.timestamp_seconds,
+            f"A {record.cause} restored generation {record.restores}, as generation {record.generation}.",
+        )
+        for record in (core.history if core else ())
+        if record.cause.startswith(OPERATOR_ROLLBACK_PREFIX)
+    ]
+    for refusal in core.refused_imports if core else ():
+        name = refusal.label or refusal.model_hash[:12]
+        text = f"The core refused the import {name} by {refusal.operator_id}: {refusal.reason}"
+        notices.append(Notice(refusal.timestamp_seconds, text))
+    recent = [notice for notice in notices if notice.timestamp_seconds > time.time() - NOTICE_DURATION_S]
+    return sorted(recent, reverse=True)[:_MAX_LISTED_COUNT]
+
+
 def build_status_document(core: CoreStatus | None, fleet: FleetSummary) -> dict[str, object]:
     """Return the public JSON form of the status. A Release would otherwise be encoded as an array."""
     core_fields = None
     if core:
         release = msgspec.structs.asdict(core.release) if core.release else None
+        if release:
+            del release["rollout"]  # `core.rollout` describes it, without the binary set of towers.
         history = [_describe_record(record) for record in core.history]
         core_fields = msgspec.structs.asdict(core) | {"release": release, "history": history}
         if not has_read_state(core):
@@ -41,6 +70,7 @@ def build_status_document(core: CoreStatus | None, fleet: FleetSummary) -> dict[
     hubs, cores = list(map(_clear_hub_figures, fleet.hubs)), list(map(_clear_node_figures, fleet.cores))
     return {
         "problems": list_problems(core, fleet),
+        "notices": list_notices(core),
         "unhealthy_hub_ids": [hub.id for hub in fleet.hubs if hub.condition_counts or any(_list_hub_problems(hub))],
         "core": core_fields,
         "fleet": replace(fleet, towers=_clear_group_figures(fleet.towers), hubs=hubs, cores=cores),
@@ -50,7 +80,7 @@ def build_status_document(core: CoreStatus | None, fleet: FleetSummary) -> dict[
 def build_node_document(nodes: TowerList) -> object:
     """Return the public JSON form of `nodes`."""
     groups = {name: list(map(_clear_node_figures, getattr(nodes, name))) for name in ("towers", "machines", "cores")}
-    return replace(nodes, **groups)
+    return replace(nodes, group=nodes.group and _clear_group_figures(nodes.group), **groups)
 
 
 def has_read_state(core: CoreStatus) -> bool:

@@ -4,7 +4,7 @@ import heapq
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache, reduce
 from operator import iadd
@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.config.fleet import Fleet, Hub
+from cellcascade.config.labels import select_towers
 from cellcascade.errors import InputError
 from cellcascade.model.training.scores import Scores, merge_scores, summarize_scores
 from cellcascade.telemetry.escalations import (
@@ -31,11 +32,14 @@ from cellcascade.telemetry.messages import (
     compute_increments,
     decode_report,
 )
+from cellcascade.telemetry.state_search import GENERATION_PREFIX, STATES, WORST_QUERY
 from cellcascade.telemetry.summary import (
     MAX_LISTED_INPUT_COUNT,
     MAX_MATCHED_TOWERS,
+    MAX_WORST_TOWER_COUNT,
     VOLATILE_WATERMARK_QUERY,
     ConditionSummary,
+    FailingTower,
     FleetSummary,
     HubSummary,
     NodeCounts,
@@ -51,6 +55,7 @@ Rates = NDArray[np.float64]
 _MAX_DEGRADED_SHARE = 0.05
 """Of a tower's escalations or requests. One interval has few escalations, so a single miss exceeds a hub's limit."""
 _EXAMPLE_NODE_COUNT = 3
+_STEP_TOWER_COUNT = 50
 
 
 class NodeState(msgspec.Struct, frozen=True, gc=False):
@@ -76,7 +81,8 @@ class _Totals(NamedTuple):
     transfer_received_bytes: int
     transfer_size_bytes: int
     outbox_deltas: int
-    scores: Scores
+    scores: list[tuple[int, Scores]]
+    """Each with its generation."""
     hub_scores: Scores
     budget_ratios: list[float]
     round_trips_ms: list[int]
@@ -85,6 +91,7 @@ class _Totals(NamedTuple):
     standby_counts: Counter[StandbyState]
     failover_rates_mbps: list[tuple[str, float]]
     """The ID and the link's rate of each tower that runs on its standby."""
+    worst_towers: list[FailingTower]
 
 
 _Explanations = dict[str, dict[str, str]]
@@ -107,12 +114,12 @@ class FleetSummarizer:
     """The connected nodes."""
     hub_scores: Mapping[str, Scores]
     """By tower ID. Empty on a site that has not folded a round."""
+    hub_scores_generation: int | None = None
 
     def summarize_fleet(self, results: Sequence[HubResult] = ()) -> FleetSummary:
         """`results` are those of all hubs, if they were computed in advance."""
         results = results or [self.summarize_hub(hub) for hub in self.fleet.hubs]
-        columns = zip(self._compute_totals([]), *(result.totals for result in results), strict=True)
-        totals = _Totals(*(reduce(iadd, column) for column in columns))
+        totals = self._add_totals([result.totals for result in results])
         guest_rates_mbps = defaultdict(list)
         for tower_id, rate_mbps in totals.failover_rates_mbps:
             guest_rates_mbps[self.fleet.standby_hub_ids.get(tower_id)].append(rate_mbps)
@@ -125,7 +132,13 @@ class FleetSummarizer:
         drifted = dict(sorted(inputs.items(), key=lambda item: -item[1].node_count)[:MAX_LISTED_INPUT_COUNT])
         has_outage = any(hub.is_unreachable and hub.towers.connected_count < hub.towers.tower_count for hub in hubs)
         node_counts = _add_node_counts([self._count_nodes(core_ids), *(hub.nodes for hub in hubs)])
-        return FleetSummary(self._summarize_group(totals), hubs, cores, node_counts, conditions, has_outage, drifted)
+        towers, worst = self._summarize_group(totals), heapq.nlargest(MAX_WORST_TOWER_COUNT, totals.worst_towers)
+        return FleetSummary(
+            towers, hubs, cores, node_counts, conditions, has_outage, drifted, worst, self.hub_scores_generation
+        )
+
+    def _add_totals(self, parts: Sequence[_Totals]) -> _Totals:
+        return _Totals(*(reduce(iadd, column) for column in zip(self._compute_totals([]), *parts, strict=True)))
 
     def _add_guests(self, hub: HubSummary, rates_mbps: list[float]) -> HubSummary:
         ratio = hub.access_budget_ratio + sum(rates_mbps) / self.fleet.get_access_budget_mbps(hub.id)
@@ -142,38 +155,60 @@ class FleetSummarizer:
         return "unusable" if report.generation else None
 
     def list_towers(self, query: str) -> TowerList:
-        """Return a hub's nodes, one node, or else the nodes whose ID, host, condition or version contains `query`."""
-        fleet, node_ids = self.fleet, self._find_nodes(query.strip().lower())
-        if not node_ids:
-            raise InputError(f"no hub, node, host, condition or version matches {query!r}")
+        *_, result = self.describe_nodes(self.find_nodes(query))
+        assert result is not None
+        return result
+
+    def describe_nodes(self, node_ids: list[str]) -> Iterator[TowerList | None]:
+        """Yield None after each short step, and then the result."""
+        fleet, parts, towers = self.fleet, [], list[NodeSummary]()
         tower_ids = [node_id for node_id in node_ids if node_id in fleet.towers_by_id]
         hub_ids = {None if node_id in fleet.cores_by_id else fleet.get_hub(node_id).id for node_id in node_ids}
         hub_id = hub_ids.pop() if len(hub_ids) == 1 else None
         listed_ids = tower_ids if hub_id else tower_ids[:MAX_MATCHED_TOWERS]
-        group = self._summarize_group(self._compute_totals(listed_ids))
-        return TowerList(
+        for start in range(0, len(tower_ids), _STEP_TOWER_COUNT):
+            parts.append(self._compute_totals(tower_ids[start : start + _STEP_TOWER_COUNT]))
+            towers += map(self._summarize_node, listed_ids[start : start + _STEP_TOWER_COUNT])
+            yield None
+        group, qualities = self._summarize_group(totals := self._add_totals(parts)), {}
+        for number in group.generation_counts:
+            if quality := summarize_scores(merge_scores(scores for key, scores in totals.scores if key == number)):
+                qualities[number] = quality
+        yield TowerList(
             hub_id,
-            [self._summarize_node(node_id) for node_id in listed_ids],
+            towers,
             [self._summarize_node(node_id) for node_id in node_ids if node_id in fleet.machines_by_id],
             [self._summarize_node(node_id) for node_id in node_ids if node_id in fleet.cores_by_id],
             omitted_count=len(tower_ids) - len(listed_ids),
             quality=group.quality,
             hub_quality=group.hub_quality,
+            group=group,
+            qualities=qualities,
+            hub_quality_generation=self.hub_scores_generation,
         )
 
-    def _find_nodes(self, query: str) -> list[str]:
-        fleet = self.fleet
+    def find_nodes(self, text: str) -> list[str]:
+        """Return a hub's nodes, one node, a selector's towers, or those with this ID, host, condition or version."""
+        fleet, query = self.fleet, text.strip().lower()
+        if "=" in query and not query.startswith(f"{DRIFT_CONDITION}:"):
+            return [tower.id for tower in select_towers(fleet.towers, text)]
         if hub := fleet.hubs_by_id.get(query):
             return [node.id for node in (*hub.machines, *fleet.towers_by_hub_id[query])]
         hosts = {node.id: node.host for node in fleet.cores} | dict.fromkeys(fleet.towers_by_id, "")
         hosts |= {node.id: node.host for node in fleet.machines_by_id.values()}
         if query in hosts:
             return [query]
-        return [
+        node_ids = [
             key
             for key, host in hosts.items()
             if query in key or query in host.lower() or self._matches_report(key, query)
         ]
+        if not node_ids:
+            raise InputError(
+                f"no hub, node, host, condition or version matches {text!r}; a query can also be a selector such as "
+                f"region=west, {GENERATION_PREFIX}N, {WORST_QUERY}, or one of the states {', '.join(STATES)}"
+            )
+        return node_ids
 
     def _matches_report(self, node_id: str, query: str) -> bool:
         if node_id not in self.states:
@@ -246,7 +281,9 @@ class FleetSummarizer:
         rates = 1000 * compute_increments(pairs) / np.maximum(intervals_ms, 1)[:, None]
         budgets_mbps = [self._get_budget_mbps(node_id) for node_id in connected_ids]
         misses, errors = _compute_miss_rates(rates), _sum_counters(rates, "client_errors_total")
-        is_failing = misses > _MAX_DEGRADED_SHARE * (misses + _sum_counters(rates, "escalated_total"))
+        escalations = misses + _sum_counters(rates, "escalated_total")
+        generation_counts = Counter([report.generation for report in reports])
+        is_failing = misses > _MAX_DEGRADED_SHARE * escalations
         is_failing |= errors > _MAX_DEGRADED_SHARE * (errors + _sum_counters(rates, "decisions_total"))
         is_degraded = is_failing | np.array([bool(report.conditions) for report in reports], bool)
         links_mbps = self._compute_link_mbps(rates)
@@ -254,13 +291,16 @@ class FleetSummarizer:
         return _Totals(
             node_count=len(node_ids),
             measured_count=int(np.count_nonzero(intervals_ms)),
-            generation_counts=Counter([report.generation for report in reports]),
+            generation_counts=generation_counts,
             rates=rates.sum(axis=0),
             histograms=sum_histogram_increments((earlier.histograms, later.histograms) for earlier, later in pairs),
             transfer_received_bytes=sum([report.transfer_received_bytes for report in reports]),
             transfer_size_bytes=sum([report.transfer_size_bytes for report in reports]),
             outbox_deltas=sum([report.outbox_deltas for report in reports]),
-            scores=merge_scores([report.scores for report in reports]),
+            scores=[
+                (number, merge_scores([report.scores for report in reports if report.generation == number]))
+                for number in generation_counts
+            ],
             hub_scores=merge_scores([self.hub_scores.get(node_id, ()) for node_id in connected_ids]),
             budget_ratios=(links_mbps / budgets_mbps).tolist(),
             round_trips_ms=[report.round_trip_ms for report in reports if report.round_trip_ms],
@@ -272,6 +312,7 @@ class FleetSummarizer:
                 for node_id, rate_mbps, state in zip(connected_ids, links_mbps.tolist(), standby_states, strict=True)
                 if state == "active"
             ],
+            worst_towers=_list_worst_towers(connected_ids, misses, errors, escalations),
         )
 
     def _summarize_group(self, totals: _Totals) -> TowerGroup:
@@ -283,7 +324,7 @@ class FleetSummarizer:
             max_budget_ratio=max(totals.budget_ratios, default=0.0),
             transfer_share=_compute_share(totals.transfer_received_bytes, totals.transfer_size_bytes),
             outbox_deltas=totals.outbox_deltas,
-            quality=summarize_scores(merge_scores([totals.scores])),
+            quality=summarize_scores(merge_scores(scores for _, scores in totals.scores)),
             hub_quality=summarize_scores(merge_scores([totals.hub_scores])),
             max_round_trip_ms=max(totals.round_trips_ms, default=None),
             max_loss_ratio=_compute_share(max(totals.losses_ppm, default=None), 1e6),
@@ -292,9 +333,10 @@ class FleetSummarizer:
 
     def _summarize_node(self, node_id: str) -> NodeSummary:
         group = self._summarize_group(totals := self._compute_totals([node_id]))
-        standby_id = self.fleet.standby_hub_ids.get(node_id)
+        standby_id, tower = self.fleet.standby_hub_ids.get(node_id), self.fleet.towers_by_id.get(node_id)
+        labels = tower.labels if tower else {}
         if node_id not in self.states:
-            return NodeSummary(node_id, None, group.traffic, 0.0, None, 0, standby_hub=standby_id)
+            return NodeSummary(node_id, None, group.traffic, 0.0, None, 0, standby_hub=standby_id, labels=labels)
         report = self.states[node_id].newest
         return NodeSummary(
             id=node_id,
@@ -317,6 +359,7 @@ class FleetSummarizer:
             standby_hub=standby_id,
             standby_state=self._get_standby_state(node_id, report),
             standby_round_trip_ms=report.standby_round_trip_ms or None,
+            labels=labels,
         )
 
     def _get_budget_mbps(self, node_id: str) -> float:
@@ -352,6 +395,15 @@ class FleetSummarizer:
         combine = np.maximum if self.fleet.links.budget_per_direction else np.add
         bytes_per_s: Rates = combine(*(_sum_counters(rates, name) for name in LINK_COUNTERS))
         return bytes_per_s * 8 / 1e6
+
+
+def _list_worst_towers(tower_ids: list[str], misses: Rates, errors: Rates, escalations: Rates) -> list[FailingTower]:
+    """Rank by rate. The on-time share would put first each quiet tower that has missed its only escalation."""
+    failures, towers = misses + errors, []
+    for index in np.argsort(-failures)[: min(int(np.count_nonzero(failures)), MAX_WORST_TOWER_COUNT)]:
+        share = _compute_share(float(escalations[index] - misses[index]), float(escalations[index]))
+        towers.append(FailingTower(float(failures[index]), tower_ids[index], share))
+    return towers
 
 
 def _summarize_conditions(parts: list[_Explanations]) -> dict[str, ConditionSummary]:

@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from cellcascade.config.fleet import Role
+from cellcascade.config.labels import MAX_SELECTOR_LENGTH
 from cellcascade.errors import InputError
 from cellcascade.link.rpc import Empty, Method, OperatorRole
 from cellcascade.model.training.scores import Quality
@@ -12,7 +13,8 @@ from cellcascade.telemetry.escalations import StageTime
 
 MAX_MATCHED_TOWERS = 500
 MAX_LISTED_INPUT_COUNT = 8
-MAX_QUERY_LENGTH = 253
+MAX_WORST_TOWER_COUNT = 10
+MAX_QUERY_LENGTH = MAX_SELECTOR_LENGTH
 VOLATILE_WATERMARK_QUERY = "volatile_watermark"
 
 StandbyState = Literal["active", "ready", "unusable", "none"]
@@ -68,6 +70,14 @@ class NodeSummary(msgspec.Struct, frozen=True):
     standby_hub: str | None = None
     standby_state: StandbyState | None = None
     standby_round_trip_ms: int | None = None
+    labels: dict[str, str] = {}
+
+
+class FailingTower(msgspec.Struct, frozen=True, order=True):
+    failures_per_s: float
+    """Missed escalations and failed requests."""
+    id: str
+    on_time_share: float | None
 
 
 class NodeCounts(msgspec.Struct, frozen=True):
@@ -138,6 +148,10 @@ class FleetSummary(msgspec.Struct, frozen=True):
     """A hub and some of its towers are unreachable. They probably fall back, which the other figures do not show."""
     drifted_inputs: dict[str, ConditionSummary] = {}
     """By name, the MAX_LISTED_INPUT_COUNT input values that have drifted on the most towers."""
+    worst_towers: list[FailingTower] = []
+    """The MAX_WORST_TOWER_COUNT connected towers with the most failures, worst first."""
+    hub_quality_generation: int | None = None
+    """The generation that each `hub_quality` scores. Its towers have usually moved on to the next one."""
 
 
 class TowerQuery(msgspec.Struct, frozen=True):
@@ -159,6 +173,11 @@ class TowerList(msgspec.Struct, frozen=True):
     """Matching towers beyond MAX_MATCHED_TOWERS."""
     quality: Quality | None
     hub_quality: Quality | None
+    group: TowerGroup | None = None
+    """Of all matching towers, including the omitted ones."""
+    qualities: dict[int, Quality] = {}
+    """`quality`, by the generation that the towers serve."""
+    hub_quality_generation: int | None = None
 
 
 GET_FLEET_SUMMARY = Method(

@@ -24,6 +24,8 @@ MEDIA_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript"}
 ASSET_HEADERS = "Content-Security-Policy: default-src 'self'; img-src data:\r\nCache-Control: no-cache\r\n"
 TREND_INTERVAL_S = 10.0
 TREND_POINT_COUNT = 360
+MAX_LABEL_VALUE_COUNT = 64
+"""A label with more values, such as a site name, groups nothing. Selectors can still use it."""
 
 
 class TrendPoint(msgspec.Struct):
@@ -44,12 +46,14 @@ class Dashboard:
         self._fleet_status = fleet_status
         self._get_overview = get_overview
         self._trend: deque[TrendPoint] = deque(maxlen=TREND_POINT_COUNT)
+        self._fleet, self._fleet_loaded_s = context.fleet, time.time()
 
     async def run(self) -> None:
         routes = [
             Route("GET", "/", _get_asset),
             *(Route("GET", re.escape(f"/{asset.name}"), _get_asset) for asset in ASSET_DIRECTORY.iterdir()),
             Route("GET", "/api/v1/status", self._get_status),
+            Route("GET", "/api/v1/labels", self._list_labels),
             Route("GET", "/api/v1/towers/(?P<query>.*)", self._list_towers),
         ]
         async with asyncio.TaskGroup() as tasks:
@@ -61,12 +65,25 @@ class Dashboard:
     async def _get_status(self, request: Request) -> Response:
         summary, core = await self._fleet_status.get_summary(), self._get_overview()
         trend = _widen_gaps([*self._trend, _create_trend_point(summary, core)])
-        site = {"site_id": self._context.node_id, "trend": trend}
+        if self._fleet is not self._context.fleet:  # The page then reads the labels again.
+            self._fleet, self._fleet_loaded_s = self._context.fleet, time.time()
+        site = {"site_id": self._context.node_id, "trend": trend, "fleet_timestamp_seconds": self._fleet_loaded_s}
         return build_json_response(build_status_document(core, summary) | site)
 
     async def _list_towers(self, request: Request) -> Response:
-        summarizer = self._fleet_status.create_summarizer()
-        return build_json_response(build_node_document(summarizer.list_towers(request.parameters["query"])))
+        return build_json_response(
+            build_node_document(await self._fleet_status.list_towers(request.parameters["query"]))
+        )
+
+    async def _list_labels(self, request: Request) -> Response:
+        """Give each label value's towers as indices by hub. The page sums their states itself, at no cost here."""
+        labels: dict[str, dict[str, dict[str, list[int]]]] = {}
+        for hub_id, towers in self._context.fleet.towers_by_hub_id.items():
+            for index, tower in enumerate(towers):
+                for name, value in tower.labels.items():
+                    if len(values := labels.setdefault(name, {})) <= MAX_LABEL_VALUE_COUNT:
+                        values.setdefault(value.casefold(), {}).setdefault(hub_id, []).append(index)
+        return build_json_response({name: item for name, item in labels.items() if len(item) <= MAX_LABEL_VALUE_COUNT})
 
     async def _list_samples(self) -> list[Sample]:
         summary, core = await self._fleet_status.get_summary(), self._get_overview()

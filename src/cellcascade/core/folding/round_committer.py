@@ -171,8 +171,8 @@ class RoundCommitter:
         )
         if is_served:
             base = self._releaser.close_record(base)
-            self._status.hub_scores = candidate.hub_scores
             scored = released if released.content_hash == parent.content_hash else parent
+            self._status.hub_scores, self._status.hub_scores_generation = candidate.hub_scores, scored.number
             state = base.state.update_record(
                 scored.number,
                 hub_scores=merge_scores(candidate.hub_scores.values()),

@@ -35,6 +35,10 @@ class LossMonitor:
         """Return the share of exchanges that get no response. Few samples give a high estimate."""
         return (self.lost_count + 1) / self.exchange_count
 
+    def get_measured_loss_rate(self) -> float:
+        """Like `get_loss_rate`, but without its assumed loss, which would show a new link as lossy."""
+        return self.lost_count / self.exchange_count
+
     def is_lossless(self) -> bool:
         return self.lost_count < 0.1 and self.exchange_count > _WINDOW_SAMPLE_COUNT
 

@@ -74,6 +74,6 @@ class PathMonitor:
             self._context.metrics.update(
                 link_round_trip_seconds=round_trip_s,
                 link_rate_bytes_per_second=round(scheduler.model.rate_bytes_per_s),
-                link_loss_ratio=round(scheduler.losses.get_loss_rate(), 4),
+                link_loss_ratio=round(scheduler.losses.get_measured_loss_rate(), 4),
                 link_mtu_bytes=mtu.size_bytes if self._low_mtu_check_count > _MTU_PROBE_COUNT else mtu.max_bytes,
             )

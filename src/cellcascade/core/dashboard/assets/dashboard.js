@@ -3,8 +3,10 @@
 import { createChart } from "./chart.js";
 import { renderDetail, renderDetailMessage } from "./detail.js";
 import { createElement, createLink, getElement, updateChildren } from "./dom.js";
-import { classifyNode, formatCount, formatShare, formatStageTime, formatTime, hasRates, sumValues } from "./format.js";
+import { classifyNode, formatCount, formatShare, formatStageTime, formatTime, hasRates, NODE_STATES, sumValues } from "./format.js";
+import { renderLabels } from "./labels.js";
 import { describeRollout, renderReleases } from "./releases.js";
+import { renderRollout } from "./rollout.js";
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 5000;
@@ -15,6 +17,7 @@ const GRID_CELL_PX = 12;
 
 const cardsByHubId = new Map();
 let status = null;
+let labels = {};
 let statusReceivedMs = 0;
 let renderedQuery = null;
 
@@ -57,17 +60,17 @@ function renderBars(id, rows, isKnown = true) {
     return [createElement("span", "", label), createElement("div", "track", bar), createElement("span", "", text)];
   });
   const caption = isKnown ? (cells.length ? "" : "None") : cells.length ? "Unknown for hubs in an outage" : "Unknown";
-  getElement(id).replaceChildren(...cells, ...(caption ? [createElement("small", "", caption)] : []));
+  updateChildren(getElement(id), [...cells, ...(caption ? [createElement("small", "", caption)] : [])]);
 }
 
 function renderGenerations(towers) {
   const { 0: notReadyCount, ...countsByGeneration } = towers.generation_counts;
   const counts = Object.entries(countsByGeneration).reverse();
-  const rows = counts.slice(0, MAX_GENERATION_ROWS).map(([number, count]) => [`generation ${number}`, count, classifyGeneration(+number)]);
+  const rows = counts.slice(0, MAX_GENERATION_ROWS).map(([number, count]) => [createLink(`generation:${number}`, `generation ${number}`), count, classifyGeneration(+number)]);
   rows.push(
     ["older", sumValues(counts.slice(MAX_GENERATION_ROWS).map(([, count]) => count)), "outdated"],
-    ["not ready", notReadyCount, "not-ready"],
-    ["disconnected", towers.tower_count - towers.connected_count, "disconnected"],
+    [createLink("not_ready", "not ready"), notReadyCount, "not-ready"],
+    [createLink("disconnected"), towers.tower_count - towers.connected_count, "disconnected"],
   );
   const shownRows = rows.filter(([, count]) => count);
   renderBars("generations", shownRows.map(([label, count, className]) => [label, count / towers.tower_count, className, formatCount(count)]));
@@ -83,6 +86,13 @@ function renderDrift({ drifted_inputs: inputs, towers }) {
   const rows = Object.entries(inputs).map(([name, { node_count: count }]) => [createLink(`input_drift:${name}`, name), count / towers.tower_count, "degraded", formatCount(count)]);
   renderBars("drift", rows);
   getElement("drift").parentElement.hidden = !rows.length;
+}
+
+function renderWorstTowers({ worst_towers: worst, towers, has_outage: hasOutage }) {
+  const rows = worst.map(({ id, failures_per_s: rate, on_time_share: share }) => {
+    return [createLink(id), rate / worst[0].failures_per_s, "degraded", `${formatCount(rate)}/s${share === null ? "" : ` · ${formatShare(share)} on time`}`];
+  });
+  renderBars("worst", rows, hasRates(towers.traffic) && !hasOutage);
 }
 
 function renderRates(id, ratesByName, isKnown) {
@@ -149,8 +159,7 @@ function renderHubs(hubs) {
     getElement("hubs").replaceChildren(...cardsByHubId.values());
   }
   const style = getComputedStyle(document.documentElement);
-  const states = ["released", "canary", "outdated", "not-ready", "degraded", "disconnected"];
-  const colours = Object.fromEntries(states.map((state) => [state, style.getPropertyValue(`--${state}`)]));
+  const colours = Object.fromEntries(NODE_STATES.map((state) => [state, style.getPropertyValue(`--${state}`)]));
   for (const hub of hubs) {
     const card = cardsByHubId.get(hub.id);
     const machines = hub.machines.map((machine) => createElement("i", classifyGeneration(machine.generation, machine.is_degraded)));
@@ -196,7 +205,11 @@ function renderStatus() {
   };
   getElement("site").textContent = Object.entries(facts).filter(([, value]) => value).map((fact) => fact.join(" ")).join(" · ");
   renderProblems(status.problems);
+  updateChildren(getElement("notices"), status.notices.map(({ timestamp_seconds: seconds, text }) => createElement("li", "", `${formatTime(seconds)} · ${text}`)));
   renderTiles(status);
+  renderRollout(status);
+  renderLabels(labels, status);
+  renderWorstTowers(fleet);
   renderGenerations(fleet.towers);
   renderStandbys(fleet.towers);
   renderDrift(fleet);
@@ -235,7 +248,9 @@ async function refreshDetail() {
 
 async function pollStatus() {
   try {
-    status = await fetchJson("api/v1/status");
+    const next = await fetchJson("api/v1/status");
+    if (next.fleet_timestamp_seconds !== status?.fleet_timestamp_seconds) labels = await fetchJson("api/v1/labels");
+    status = next;
     statusReceivedMs = Date.now();
     renderStatus();
     await refreshDetail();

@@ -13,6 +13,15 @@ function defineRateColumn(title, name) {
   return [title, ({ traffic }) => (hasRates(traffic) ? sumValues(traffic[name]) : null), (_, { traffic }) => formatRates(traffic[name])];
 }
 
+// The hub model is scored a round later than the tower model, so the two losses are usually of different generations.
+function formatGenerationLoss(loss, generation) {
+  return createElement("span", "", formatLoss(loss), createElement("small", "", ` of generation\u00a0${generation ?? "?"}`));
+}
+
+function createLabelLinks(_, { labels }) {
+  return createElement("span", "", ...Object.entries(labels).flatMap((label) => [createLink(label.join("=")), " "]));
+}
+
 const NAME_COLUMNS = [
   ["Node", (node) => node.id, (id) => createLink(id), "label"],
   ["State", (node) => node.state, (state) => createElement("span", "", createElement("i", state), state === "released" ? "healthy" : state.replace("-", " ")), "label"],
@@ -41,8 +50,8 @@ const TOWER_COLUMNS = [
   defineReportedColumn("Standby round trip", (node) => node.standby_round_trip_ms, (value) => `${value} ms`),
   defineReportedColumn("Link loss", (node) => node.loss_ratio, (ratio) => formatShare(ratio, 2)),
   defineReportedColumn("Path MTU", (node) => node.mtu_bytes, String),
-  defineReportedColumn("Tower loss", (node) => node.quality?.log_loss, formatLoss),
-  defineReportedColumn("Hub loss", (node) => node.hub_quality?.log_loss, formatLoss),
+  defineReportedColumn("Tower loss", (node) => node.quality?.log_loss, (loss, node) => formatGenerationLoss(loss, node.generation)),
+  defineReportedColumn("Hub loss", (node) => node.hub_quality?.log_loss, (loss, node) => formatGenerationLoss(loss, node.hub_generation)),
   defineReportedColumn("Unsent deltas", (node) => node.outbox_deltas, formatCount),
 ];
 const VERSION_COLUMNS = [
@@ -50,10 +59,11 @@ const VERSION_COLUMNS = [
   defineReportedColumn("Settings", (node) => node.settings_version, String),
   defineReportedColumn("Watermark", (node) => (node.has_persistent_watermark ? "persistent" : "volatile"), String),
 ];
+const LABEL_COLUMN = ["Labels", (node) => Object.values(node.labels).join() || null, createLabelLinks, "label"];
 const COLUMNS_BY_GROUP = {
   cores: [...NAME_COLUMNS, ...VERSION_COLUMNS],
   machines: [...NAME_COLUMNS, WORKER_COLUMN, ...SYNC_COLUMNS, ...VERSION_COLUMNS],
-  towers: [...NAME_COLUMNS, ...TOWER_COLUMNS, ...SYNC_COLUMNS, ...VERSION_COLUMNS],
+  towers: [...NAME_COLUMNS, SYNC_COLUMNS[0], ...TOWER_COLUMNS, ...SYNC_COLUMNS.slice(1), ...VERSION_COLUMNS, LABEL_COLUMN],
 };
 const GROUPS = Object.keys(COLUMNS_BY_GROUP);
 const tables = Object.fromEntries(GROUPS.map((group) => [group, new SortableTable(getElement(group), COLUMNS_BY_GROUP[group])]));
@@ -76,26 +86,30 @@ function listNodeFacts(node, hubId) {
   });
   if (hubId) facts.unshift(["Hub", createLink(hubId)]);
   if (node.group === "towers" && hasRates(node.traffic)) facts.push(["Escalation time", formatStageTimes(node.traffic.stage_times), "wide"]);
-  return [...facts, ...listQualityFacts(node)];
+  return facts;
 }
 
-function listHubFacts({ towers, is_unreachable: isUnreachable }) {
+function listGroupFacts(towers, isUnreachable = false) {
   const outage = isUnreachable ? [["State", "outage: no machine reports", "wide"]] : [];
   const { traffic } = towers;
   if (!hasRates(traffic)) return isUnreachable ? outage : [["Traffic", "unknown: no tower reports a rate", "wide"]];
   return [
     ...outage,
+    ["Connected towers", `${formatCount(towers.connected_count)} / ${formatCount(towers.tower_count)}`],
+    ["Generations", Object.entries(towers.generation_counts).reverse().map(([number, count]) => `${formatCount(count)} ${+number ? `on ${number}` : "not ready"}`).join(", ")],
+    ["Decisions/s", formatCount(traffic.decisions_per_s)],
     ["On time", formatShare(traffic.on_time_share, 2)],
     ["Fallbacks", formatRates(traffic.fallbacks_per_s)],
     ["Miss causes", formatRates(traffic.misses_per_s)],
     ["Errors", formatRates(traffic.errors_per_s)],
     ["Escalation time", formatStageTimes(traffic.stage_times), "wide"],
-    ...listQualityFacts(towers),
   ];
 }
 
-function listQualityFacts({ quality, hub_quality: hubQuality }) {
-  return [["Tower model", quality], ["Hub model", hubQuality]].filter(([, value]) => value).map(([title, value]) => [title, formatQuality(value), "wide"]);
+function listQualityFacts({ qualities, hub_quality: hubQuality, hub_quality_generation: hubGeneration }) {
+  const facts = Object.entries(qualities).reverse().map(([number, quality]) => [`Tower model of generation ${number}, since its activation`, quality]);
+  if (hubQuality) facts.push([`Hub model of generation ${hubGeneration ?? "?"}, on the samples of the last round`, hubQuality]);
+  return facts.map(([title, quality]) => [title, formatQuality(quality), "wide"]);
 }
 
 function renderContent(title, facts, listedNodes, nodes) {
@@ -110,14 +124,16 @@ export function renderDetailMessage(message) {
 }
 
 export function renderDetail(query, result, { core, fleet }) {
-  const nodes = GROUPS.flatMap((group) => result[group].map((node) => addState(node, group, core?.release)));
+  const nodes = GROUPS.flatMap((group) => result[group].map((node) => addState({ ...node, hub_generation: result.hub_quality_generation }, group, core?.release)));
+  const qualityFacts = listQualityFacts(result);
   const hub = fleet.hubs.find(({ id }) => id === query.toLowerCase());
   if (hub) {
-    renderContent(`${hub.id}: ${result.machines.length} machines, ${result.towers.length} towers`, listHubFacts(hub), nodes, nodes);
+    renderContent(`${hub.id}: ${result.machines.length} machines, ${result.towers.length} towers`, [...listGroupFacts(hub.towers, hub.is_unreachable), ...qualityFacts], nodes, nodes);
   } else if (nodes.length === 1) {
-    renderContent(nodes[0].id, listNodeFacts(nodes[0], result.hub_id), [], nodes);
+    renderContent(nodes[0].id, [...listNodeFacts(nodes[0], result.hub_id), ...qualityFacts], [], nodes);
   } else {
     const omission = result.omitted_count ? ` (${formatCount(result.omitted_count)} are not shown)` : "";
-    renderContent(`${formatCount(nodes.length + result.omitted_count)} nodes match “${query}”${omission}`, [], nodes, nodes);
+    const facts = result.towers.length ? [...listGroupFacts(result.group), ...qualityFacts] : [];
+    renderContent(`${formatCount(nodes.length + result.omitted_count)} nodes match “${query}”${omission}`, facts, nodes, nodes);
   }
 }

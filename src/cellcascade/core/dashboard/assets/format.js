@@ -1,5 +1,9 @@
 // Converts the API's values to text and to colour classes.
 
+import { createElement } from "./dom.js";
+
+export const NODE_STATES = ["released", "canary", "outdated", "not-ready", "degraded", "disconnected"];
+
 export function sumValues(values) {
   return Object.values(values).reduce((total, value) => total + value, 0);
 }
@@ -16,6 +20,13 @@ export function formatShare(share, digitCount = 1) {
 
 export function formatLoss(loss) {
   return loss.toFixed(3);
+}
+
+// For a cost, so lower is better. An interval that includes 0 gets no verdict.
+export function createDifference({ mean, interval: [low, high] }) {
+  const formatSigned = (value) => `${value < 0 ? "−" : "+"}${Math.abs(value).toFixed(4)}`;
+  const verdict = high < 0 ? "better" : low > 0 ? "worse" : "";
+  return createElement("span", verdict, `${formatSigned(mean)} (${formatSigned(low)} to ${formatSigned(high)}) ${verdict}`.trim());
 }
 
 export function formatRates(rates) {

@@ -2,25 +2,26 @@
 
 import { createChart } from "./chart.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
-import { formatLoss, formatQuality, formatShare, formatTime } from "./format.js";
+import { createDifference, formatCount, formatLoss, formatQuality, formatShare, formatTime } from "./format.js";
+import { describeRolloutState, describeTrial } from "./rollout.js";
 import { SortableTable } from "./table.js";
 
 const FAILED_VERDICTS = ["rejected", "unhealthy", "rolled_back"];
-const VERDICT_CLASSES = { healthy: "released", in_trial: "canary", rolled_back: "outdated", rejected: "disconnected", unhealthy: "disconnected" };
+const VERDICT_CLASSES = { healthy: "released", in_trial: "canary", rolled_back: "outdated", rejected: "disconnected", unhealthy: "disconnected", refused: "disconnected" };
 const TIME_FORMAT = { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", second: "2-digit" };
+const QUALITY_SERIES = { accent: "tower_quality", "not-ready": "tower_only_quality", outdated: "hub_quality", released: "cascade_quality" };
 
 const table = new SortableTable(
   getElement("history"),
   [
-    ["Generation", (record) => record.generation, String],
+    ["Generation", (record) => record.sort_key ?? record.generation, (_, record) => String(record.generation ?? "none")],
     ["Time", (record) => record.timestamp_seconds, (seconds) => formatTime(seconds, TIME_FORMAT), "label"],
     ["Kind", (record) => record.kind, (kind, record) => (record.restores ? `${kind} to ${record.restores}` : kind), "label"],
     ["Cause", (record) => record.cause, String, "text"],
     ["Verdict", (record) => record.verdict, createVerdict, "label"],
-    ["Evidence", (record) => record.reason || null, String, "text"],
-    ["Tower loss", (record) => record.tower_quality?.log_loss, (_, record) => createQuality(record.tower_quality)],
-    ["Hub loss", (record) => record.hub_quality?.log_loss, (_, record) => createQuality(record.hub_quality)],
-    ["Tower alone → cascade", (record) => record.cascade_quality?.log_loss, createComparison, "label"],
+    ["Evidence", (record) => record.reason || null, createEvidence, "text"],
+    ["Change of cost on the same rows (95% interval)", (record) => record.comparison?.types[0].figures[0].difference.mean, createComparison, "label"],
+    ["Log loss: tower alone → cascade", (record) => record.cascade_quality?.log_loss, createEscalationGain, "label"],
   ],
   -1,
 );
@@ -29,16 +30,35 @@ function createVerdict(verdict) {
   return createElement("span", "", createElement("i", VERDICT_CLASSES[verdict] ?? "not-ready"), verdict.replace("_", " "));
 }
 
+function createEvidence(reason, { shadow }) {
+  const lines = (shadow?.types ?? []).map(({ decision_type: type, changed_share: share, cost_difference: mean, interval }) => {
+    return createElement("div", "", `${type}: ${formatShare(share)} of actions changed`, ...(interval ? ["; cost ", createDifference({ mean, interval })] : []));
+  });
+  return createElement("div", "", reason, ...lines);
+}
+
+function createComparison(_, { comparison }) {
+  const lines = comparison.types.map(({ decision_type: type, figures, row_count: rowCount, changed_share: share }) => {
+    const means = figures.map(({ name, reference, candidate }) => `${name} ${reference.mean.toFixed(4)} → ${candidate.mean.toFixed(4)}`);
+    const line = createElement("div", "", `${type} against ${comparison.reference}: `, createDifference(figures[0].difference));
+    return Object.assign(line, { title: `${means.join(", ")} on ${formatCount(rowCount)} rows; ${formatShare(share)} of actions differ` });
+  });
+  return createElement("div", "", ...lines);
+}
+
 function createQuality(quality) {
   return Object.assign(createElement("span", "", formatLoss(quality.log_loss)), { title: formatQuality(quality) });
 }
 
-function createComparison(_, record) {
+function createEscalationGain(_, record) {
   return createElement("span", "", createQuality(record.tower_only_quality), " → ", createQuality(record.cascade_quality));
 }
 
-function describeTrial(trial) {
-  return `stage ${trial.stage}: ${trial.passed_count} of ${trial.node_count} nodes passed, ${trial.failed_count} failed`;
+// A refused import has no number, so it sorts just above the last generation before it.
+function createRefusalRow({ timestamp_seconds: seconds, operator_id: operatorId, label, model_hash: hash, reason }, history) {
+  const previous = history.find((record) => record.timestamp_seconds <= seconds);
+  const cause = `publish of ${label || hash.slice(0, 12)} by ${operatorId}`;
+  return { sort_key: (previous?.generation ?? 0) + 0.5, timestamp_seconds: seconds, kind: "import", cause, verdict: "refused", reason };
 }
 
 // A site that has not read the committed state cannot tell whether a release exists.
@@ -57,23 +77,32 @@ export function describeRollout(core, rolloutShare) {
     const verdict = failed.verdict === "rejected" || failed.generation === released ? failed.verdict : "rolled back";
     return [`Generation ${failed.generation} ${verdict}`, progress.join(" "), true];
   }
+  if (core.rollout) return [describeRolloutState(core.rollout), progress.join(" "), false];
   if (core.trial && core.trial.stage !== "fleet") return [`Generation ${core.trial.generation} in trial`, describeTrial(core.trial), false];
   return progress;
 }
 
-export function renderReleases(core) {
-  const { history, trial } = core ?? { history: [] };
-  getElement("history-state").textContent = core?.release ? "" : describeMissingRelease(core).slice(0, 2).join(": ");
-  const reason = trial && `${describeTrial(trial)}; awaiting ${trial.awaited}`;
-  table.setRows(history.map((record) => (record.generation === trial?.generation ? { ...record, reason } : record)));
+// Only the towers' own scores cover the generation in service. The others follow with the next round.
+function renderQuality({ history, release }) {
   const scored = history.filter((record) => record.tower_quality || record.hub_quality).reverse();
-  const generations = scored.map((record) => record.generation);
   const charts = [["Log loss", "log_loss", formatLoss], ["Accuracy", "accuracy", formatShare]].flatMap(([title, name, formatValue]) => {
-    const listValues = (model) => scored.map((record) => record[model]?.[name] ?? null);
-    // Beside the cascade's line, the tower's line is scored on the same rows.
-    const towerValues = listValues(scored.some((record) => record.cascade_quality) ? "tower_only_quality" : "tower_quality");
-    const series = { accent: towerValues, outdated: listValues("hub_quality"), released: listValues("cascade_quality") };
-    return [createElement("h3", "", title), createChart(generations, series, [], (number) => `generation ${number}`, formatValue)];
+    const series = Object.fromEntries(Object.entries(QUALITY_SERIES).map(([className, model]) => [className, scored.map((record) => record[model]?.[name] ?? null)]));
+    return [createElement("h3", "", title), createChart([...scored.keys()], series, [], (index) => `generation ${scored[index].generation}`, formatValue)];
   });
   updateChildren(getElement("quality"), charts);
+  const lines = [release?.released, release?.canary].filter(Boolean).map((number) => {
+    const quality = history.find((record) => record.generation === number)?.tower_quality;
+    const text = quality ? `accuracy ${formatShare(quality.accuracy)}, log loss ${formatLoss(quality.log_loss)} on ${formatCount(quality.row_count)} outcomes` : "no outcomes yet";
+    return createElement("p", "", createElement("b", "", `Generation ${number}, ${number === release.released ? "in service" : "canary"}: `), text);
+  });
+  updateChildren(getElement("served-quality"), lines);
+}
+
+export function renderReleases(core) {
+  const { history, trial, release, refused_imports: refusals } = core ?? { history: [], refused_imports: [] };
+  getElement("history-state").textContent = release ? "" : describeMissingRelease(core).slice(0, 2).join(": ");
+  const reason = trial && `${describeTrial(trial)}; awaiting ${trial.awaited}`;
+  const records = history.map((record) => (record.generation === trial?.generation ? { ...record, reason } : record));
+  table.setRows([...records, ...refusals.map((refusal) => createRefusalRow(refusal, history))]);
+  renderQuality({ history, release });
 }

@@ -9,10 +9,12 @@ from msgspec.structs import replace
 
 from cellcascade.core.store.state_codec import encode_state
 from cellcascade.generation.manifest import FLEET_FORMAT
+from cellcascade.generation.quorum import STORE_RECORDS
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.telemetry import reporting
-from tests.core.support import build_pair, wait_until
+from tests.core.recovery.support import commit_unconfirmed, disconnect_machines, restore_disks
+from tests.core.support import MACHINE_IDS, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
 
@@ -103,3 +105,27 @@ async def test_generations_have_no_fallback_model_while_a_node_would_leave_it_ou
     manifests = core.get_snapshot().manifests
     assert build_pair(1).gates[0].fallback and not manifests[2].gates[0].fallback
     assert manifests[3].content_hash == manifests[1].content_hash
+
+
+@pytest.mark.parametrize("is_recovering", [False, True])
+@run_on_core(run_simulated_hub)
+async def test_core_that_precedes_its_hubs_advises_their_upgrade_instead_of_exclude(core, monkeypatch, is_recovering):
+    async def read_advice():
+        await asyncio.sleep(60)
+        status = await core.client.get_status()
+        return status.suspension if is_recovering else core.nodes[status.leader_id].context.conditions["no_hub_quorum"]
+
+    await downgrade_nodes(core, monkeypatch, *MACHINE_IDS)
+    for machine_id in MACHINE_IDS:
+        del core.nodes[machine_id].router._routes[STORE_RECORDS.name]
+    if is_recovering:
+        restore_disks(core)
+    else:
+        await commit_unconfirmed(core.client.set_paused(True))
+
+    advice = await read_advice()
+    assert "upgrade the 3 of their machines that run an earlier release, such as m0" in advice
+    assert "exclude" not in advice
+
+    disconnect_machines(core, MACHINE_IDS)
+    assert "`cellcascade exclude HUB`" in await read_advice()

@@ -162,8 +162,7 @@ class CoreClient:
         request = messages.PromoteRequest(secrets.token_hex(16), rollout.first_generation, selector, is_held)
         while not (generation := (await self.call_leader(messages.PROMOTE, request)).generation):
             on_wait()
-        await self._confirm_command(Confirmation(request.request_id, awaits_import=True))
-        return generation
+        return await self._confirm_command(Confirmation(request.request_id, awaits_import=True)) or generation
 
     async def end_shadow_run(self) -> None:
         await self._run_command(messages.END_SHADOW, messages.EndShadowRequest(secrets.token_hex(16)))
@@ -255,8 +254,8 @@ class CoreClient:
         if progress:
             progress(total_bytes, total_bytes)
         on_commit(generation)
-        await self._confirm_command(Confirmation(request.request_id, awaits_import=True), on_hub_progress)
-        return generation
+        confirmation = Confirmation(request.request_id, awaits_import=True)
+        return await self._confirm_command(confirmation, on_hub_progress) or generation
 
     async def set_validation_rows(self, data: bytes | None) -> None:
         """Make the encoded labelled rows in `data` the trusted validation set; None removes the set."""
@@ -349,7 +348,11 @@ class CoreClient:
         await self._confirm_command(Confirmation(request.request_id, is_rollback))
         return response
 
-    async def _confirm_command(self, confirmation: Confirmation, progress: ProgressCallback | None = None) -> None:
+    async def _confirm_command(
+        self, confirmation: Confirmation, progress: ProgressCallback | None = None
+    ) -> int | None:
+        """Return `ConfirmationProgress.generation`."""
+
         def request_confirmation(site_id: str) -> Awaitable[ConfirmationProgress]:
             return self.transport.call_method(site_id, CONFIRM_REQUEST, confirmation, CALL_TIMEOUT_S)
 
@@ -369,6 +372,7 @@ class CoreClient:
                 f"the command is committed, not yet stored by a quorum of hubs: {error}. It may not survive the "
                 "loss of the core's disks; see `cellcascade status` before you repeat it"
             ) from error
+        return response.generation
 
     async def run_on_leader(
         self, operation: Callable[[str], Awaitable[ResponseT]], timeout_s: float | None = None

@@ -104,7 +104,8 @@ def list_notes(
     elif query.since_ms < answer.oldest_ms and not is_found:
         notes.append(f"the log begins at {format_time(answer.oldest_ms, zone)}")
     if answer.next_ms is not None:
-        notes.append(f"the result is cut short; continue with --since {format_time(answer.next_ms, zone)}")
+        skip = f" --skip {answer.next_skip_count}" if answer.next_skip_count else ""
+        notes.append(f"the result is cut short; continue with --since {format_time(answer.next_ms, zone)}{skip}")
     if query.request_id is not None and len(records) > 1:
         notes.append(f"{len(records):,} decisions have this request ID, because their clients chose equal IDs")
     tower_time_s = answer.tower_time_ms / 1000

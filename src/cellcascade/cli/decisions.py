@@ -40,6 +40,9 @@ def show_decisions(
     source: Annotated[Literal["local", "escalated", "local_fallback"] | None, typer.Option()] = None,
     action: Annotated[str | None, typer.Option(metavar="CLASS", help="Only this action, by its name.")] = None,
     limit: Annotated[int, typer.Option(min=1, max=MAX_RECORD_COUNT, help="Return the earliest N matches.")] = 1000,
+    skip: Annotated[
+        int, typer.Option(min=0, max=2**53, metavar="N", help="Leave out the first N matches at the time --since.")
+    ] = 0,
     replay: Annotated[bool, typer.Option("--replay", help="Compute the records again from their inputs.")] = False,
     generation: Annotated[
         int | None, typer.Option(min=1, help="Replay with this generation.", show_default="each record's own")
@@ -54,6 +57,8 @@ def show_decisions(
     check_node_id(tower, "TOWER")
     if as_csv and as_json:
         raise InputError("give either --csv or --json")
+    if skip and since is None:
+        raise InputError("--skip needs the --since that was printed with it")
     if action is not None and not 0 < len(action) <= 128:
         raise InputError("--action must be a class name of 1 to 128 characters")
     first, last = parse_time("--since", since), parse_time("--until", until)
@@ -63,7 +68,7 @@ def show_decisions(
     if (since_ms := _convert_time(first) if first else default_ms) >= until_ms:
         raise InputError(f"--since {since} is not before --until {until}")
     filters = DecisionType[decision_type.upper()] if decision_type else None, Source[source.upper()] if source else None
-    query = DecisionQuery(0, tower, since_ms, until_ms, request_id, *filters, action, limit, has_inputs or replay)
+    query = DecisionQuery(0, tower, since_ms, until_ms, request_id, *filters, action, limit, has_inputs or replay, skip)
     site_ids = load_fleet_without_towers(fleet).site_ids
     answer = call_core(fleet, credentials, lambda client: fetch_answer(client.transport, site_ids, query))
     records, zone = decode_records(answer), next((item.tzinfo for item in (first, last) if item), None)

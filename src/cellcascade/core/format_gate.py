@@ -6,7 +6,7 @@ such a node is connected, so only one that was absent is shut out until its upgr
 """
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from cellcascade.core.fleet_status import DISCONNECT_INTERVAL_COUNT, FleetStatus
 from cellcascade.core.policy.state import STATE_FORMAT_VERSION
@@ -39,6 +39,15 @@ class FormatGate:
         """Raise RetryLaterError if a running core node could not decode the state that this site would commit."""
         if node_ids := self._list_blocking_ids(self._context.fleet.cores_by_id):
             raise RetryLaterError(f"the core commits nothing until {', '.join(node_ids)} reports that it is upgraded")
+
+    def advise_hub_upgrade(self, hub_ids: Container[str]) -> str | None:
+        """Return the remedy if connected machines of `hub_ids` run a release that cannot count in a quorum."""
+        fleet, connected = self._context.fleet, self._status.get_connected_nodes()
+        machine_ids = (key for key in fleet.machines_by_id if key in connected and fleet.get_hub(key).id in hub_ids)
+        if not (older_ids := self._list_older_ids(machine_ids)):
+            return None
+        names = ", ".join(older_ids[:MAX_NAMED_NODE_COUNT])
+        return f"upgrade the {len(older_ids)} of their machines that run an earlier release, such as {names}"
 
     def _list_blocking_ids(self, core_ids: Iterable[str]) -> list[str]:
         if self._replica.snapshot.state.format_version == STATE_FORMAT_VERSION:

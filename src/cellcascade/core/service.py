@@ -65,6 +65,7 @@ class CoreService:
         add_watch_handler(site_router, replica)
         if not is_witness:
             client = QuorumClient(context, transport, router, leadership.is_leader)
+            client.advise_hub_upgrade = gate.advise_hub_upgrade
             writer = QuorumWriter(context, router, replica, leadership, client, keyring)
             coordinator = RecoveryCoordinator(context, transport, router, replica, leadership, client, writer, keyring)
             add_release_handlers(context, router, replica, client, keyring, coordinator.is_outdated)

@@ -26,6 +26,8 @@ class ConfirmationProgress(msgspec.Struct, frozen=True):
     received_bytes: int = 0
     size_bytes: int = 0
     """Both are sums over the current downloads of all hub machines."""
+    generation: int | None = None
+    """With `is_stored`, the new number of an import whose trial a recovery has started again."""
 
 
 class RecoveryStatus(msgspec.Struct, frozen=True):

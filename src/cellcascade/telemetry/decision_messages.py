@@ -40,6 +40,8 @@ class DecisionQuery(msgspec.Struct, frozen=True, array_like=True):
     action_name: Name | None = None
     limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_RECORD_COUNT)] = 1000
     includes_inputs: bool = False
+    skip_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """The first matches at `since_ms` to leave out, in the log's order, because earlier answers had them."""
 
 
 class PendingQueries(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -75,6 +77,8 @@ class DecisionAnswer(msgspec.Struct, kw_only=True):
     """The decisions that the log lacks, in the batches that could have held a match."""
     next_ms: int | None = None
     """If a limit ended the search, the time from which matches may be missing."""
+    next_skip_count: int = 0
+    """The `skip_count` with which a query continues at `next_ms`."""
     oldest_ms: int | None = None
     """When the log begins. It knows nothing about earlier decisions."""
     tower_time_ms: int = 0

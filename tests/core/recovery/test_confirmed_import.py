@@ -8,7 +8,7 @@ import pytest
 from cellcascade.admin.core_client import DOWNLOAD_STALL_TIMEOUT_S, UnconfirmedError
 from cellcascade.hub.generations.chunk_relay import ChunkRelay
 from cellcascade.lab.simulation.daemons import run_simulated_hub
-from tests.core.recovery.support import restore_disks
+from tests.core.recovery.support import copy_disks, restore_disks
 from tests.core.support import MACHINE_IDS, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
@@ -88,3 +88,27 @@ async def test_publish_fails_if_each_attempt_of_the_download_fails_after_its_fir
     monkeypatch.setattr(ChunkRelay, "read_chunk", read_first_chunks)
     with pytest.raises(UnconfirmedError, match="download has not advanced"):
         await asyncio.wait_for(core.client.publish_models(pair, True, True), 3 * DOWNLOAD_STALL_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("recovery_count", [0, 1, 2])
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_publish_returns_the_number_of_the_trial_that_a_recovery_has_started_again(
+    core, monkeypatch, recovery_count
+):
+    await asyncio.sleep(30)
+    fail_downloads(core, monkeypatch)
+    numbers = []
+    command = asyncio.create_task(core.client.publish_models(build_pair(1), True, on_commit=numbers.append))
+    await wait_until(lambda: numbers)
+    for _ in range(recovery_count):
+        disks = copy_disks(core)
+        await core.client.set_paused(False)  # Its absence from `disks` shows that they are old.
+        restore_disks(core, disks)
+        await asyncio.sleep(1)
+        await wait_until(
+            lambda: (head := core.get_snapshot().head) and head.kind == "import" and head.number > numbers[-1]
+        )
+        numbers.append(core.get_snapshot().head.number)
+    monkeypatch.undo()
+
+    assert await command == numbers[-1]

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import math
 import threading
 from collections import Counter
 
@@ -76,12 +77,17 @@ async def test_clock_step_loses_no_record_and_the_limit_keeps_the_earliest(tower
     assert ([record.time_ms for record in records], answer.next_ms) == (sorted(times_ms)[:2500], sorted(times_ms)[2500])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a query continues by time alone")
-async def test_query_continues_after_a_millisecond_with_more_records_than_its_limit(tower):
-    await tower.write_batches(1)
-    answer, first_records = await tower.query_log(limit=600)
-    _, second_records = await tower.query_log(limit=600, since_ms=answer.next_ms)
-    assert len({record.request_id for record in first_records + second_records}) == 1000
+@pytest.mark.parametrize("limit", [300, 600, 1000, 1700])
+async def test_query_continues_after_a_millisecond_with_more_records_than_its_limit(tower, limit):
+    for offset_s in (0, 1, 0):  # After the clock's step, two batches share a millisecond.
+        tower.time_s = START_S + offset_s
+        await tower.write_batches(1)
+    answer, records = await tower.query_log(limit=limit)
+    for _ in range(math.ceil(3000 / limit) - 1):
+        answer, page = await tower.query_log(limit=limit, since_ms=answer.next_ms, skip_count=answer.next_skip_count)
+        records += page
+    assert answer.next_ms is None
+    assert len({record.request_id for record in records}) == len(records) == 3000
 
 
 async def test_byte_and_time_limits_of_a_query_name_where_it_stopped(tower, monkeypatch):

@@ -348,6 +348,14 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     def get_request_result(self, request_id: str) -> int | None:
         return dict(self.requests).get(request_id)
 
+    def find_resumed_import(self, request_id: str) -> int | None:
+        """Return the number under which a recovery last committed the import of `request_id` again, if one did."""
+        first = number = self.get_request_result(request_id)
+        for other_id, head in self.requests:
+            if other_id.startswith(f"{RESUMED_REQUEST_PREFIX}{number}-"):
+                number = head
+        return None if number == first else number
+
     def _end_stage(self, **changes: Any) -> "CoreState":
         return self.update_release(
             staged=None, staged_machine_ids=(), canary=None, canary_rank_limit=0, canary_salt=0, **changes

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -44,6 +44,8 @@ class QuorumClient:
     ) -> None:
         self.answers: dict[str, Answer] = {}
         """The last answer of each machine whose last call succeeded."""
+        self.advise_hub_upgrade: Callable[[Container[str]], str | None] = lambda hub_ids: None
+        """See FormatGate. Its result replaces the advice to exclude these hubs, which can lose data."""
         self._context = context
         self._transport = transport
         self._is_leader = is_leader

@@ -94,10 +94,11 @@ class QuorumWriter:
         if state.promise.ballot and coverage.can_write(hub_sets):
             return None
         present_ids = coverage.writable_ids if state.promise.ballot else coverage.readable_ids
+        awaited_ids = [key for key in list_members(hub_sets) if key not in present_ids]
+        remedy = self._client.advise_hub_upgrade(awaited_ids)
         return (
-            f"waiting for {', '.join(key for key in list_members(hub_sets) if key not in present_ids) or 'the hubs'}: "
-            "commands are confirmed, and folds released, once half of the hubs store them; "
-            "if hubs are gone for good, run `cellcascade exclude HUB`"
+            f"waiting for {', '.join(awaited_ids) or 'the hubs'}: commands are confirmed, and folds released, once "
+            f"half of the hubs store them; {remedy or 'if hubs are gone for good, run `cellcascade exclude HUB`'}"
         )
 
     def _create_wait(self) -> Callable[[float], Awaitable[object]]:
@@ -227,7 +228,7 @@ class QuorumWriter:
         if state.get_request_result(request.request_id) is None:
             raise RejectedError("the core has since lost state; check the effect with `cellcascade status`")
         if is_stored():
-            return ConfirmationProgress()
+            return ConfirmationProgress(generation=state.find_resumed_import(request.request_id))
         if self._is_blocked() and (problem := self.describe_missing_quorum()):
             raise RejectedError(problem)
         if request.awaits_import:

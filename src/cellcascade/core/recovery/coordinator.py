@@ -204,10 +204,11 @@ class RecoveryCoordinator:
             self._excluded_ids.update(survey.list_awaited_hubs())
         if not survey.is_sufficient(survey.coverage):
             self._quorum_since_s = math.inf
+            remedy = self._client.advise_hub_upgrade(awaited_ids := survey.list_awaited_hubs())
             return (
-                f"waiting for {', '.join(survey.list_awaited_hubs())}: a recovery needs more than half of the hubs, "
-                "each with two machines (all three if they have rebooted); connect them, or run "
-                "`cellcascade exclude HUB`"
+                f"waiting for {', '.join(awaited_ids)}: a recovery needs more than half of the hubs, each with two "
+                "machines (all three if they have rebooted); "
+                f"{remedy or 'connect them, or run `cellcascade exclude HUB`'}"
             )
         if survey.revocations_version > context.revocations_version:
             return f"waiting for settings version {survey.revocations_version}, whose revocations the hubs hold"

@@ -215,6 +215,12 @@ class Replica:
         for number in state.recovered:
             if number not in previous.recovered or state.min_generation != previous.min_generation:
                 self._context.log.emit_event("generation_adopted", generation=number)
+        verdicts = {item.generation: item.verdict for item in previous.history}
+        for item in state.history:
+            if item.verdict != verdicts.get(item.generation, "in_trial"):
+                self._context.log.emit_event(
+                    "verdict_changed", generation=item.generation, verdict=item.verdict, reason=item.reason
+                )
         await self._load_record(record)
 
     async def commit_generation(self, base: Snapshot, successor: Successor) -> Manifest:

@@ -37,6 +37,7 @@ CHECKED_EVENTS = frozenset(
         "fold_finalized",
         "generation_released",
         "generation_adopted",
+        "verdict_changed",
         "jump_confirmed",
         "branch_expired",
         ACCOUNT_EVENT,
@@ -63,6 +64,7 @@ class Event(msgspec.Struct, omit_defaults=True):
     spec_sha256: str = ""
     gates: tuple[Gate, ...] = ()
     stage: str = ""
+    verdict: str = ""
     misses: dict[str, int] = {}
     times: dict[str, list[int]] = {}
     """Both hold the increments since the tower's previous ACCOUNT_EVENT."""

@@ -74,6 +74,8 @@ class GenerationChecker:
     def list_generations(self, tower_ids: Collection[str]) -> list[GenerationRow]:
         """Describe the rollout of each generation to `tower_ids`."""
         pairs = {(event.generation, event.node) for event in self._history.index.get_events("generation_activated")}
+        events = self._history.index.get_events("verdict_changed")
+        verdicts = {event.generation: (event.verdict, event.reason or "") for event in events}
         return [
             GenerationRow(
                 number,
@@ -83,6 +85,7 @@ class GenerationChecker:
                 self._measure_rollout_s(number, tower_ids),
                 sum((number, tower_id) in pairs for tower_id in tower_ids) / len(tower_ids),
                 self._commit_times_s.get(number),
+                *verdicts.get(number, ("in_trial", "")),
             )
             for number, manifest in self._history.archive.manifests.items()
         ]

@@ -44,6 +44,9 @@ class GenerationRow(msgspec.Struct):
     """The share of towers that ever ran it."""
     committed_s: float | None = None
     """Towers may start their download from this time, during the generation's trial."""
+    verdict: str = "in_trial"
+    reason: str = ""
+    """The core's last verdict in the run, and its evidence."""
 
     @property
     def delivery_seconds(self) -> float | None:

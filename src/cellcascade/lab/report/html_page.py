@@ -6,22 +6,23 @@ from html import escape
 import msgspec
 
 from cellcascade.lab.report.fields import FaultRow, Report, TowerRow
-from cellcascade.lab.report.intervals import describe_interval, describe_steal_classes, format_counts
+from cellcascade.lab.report.intervals import describe_interval, describe_steal_classes, format_counts, format_share
 from cellcascade.lab.report.svg_chart import Series, render_chart, render_fault_chart
 from cellcascade.telemetry.escalations import BUCKET_BOUNDS_MS
 
 LISTED_TOWER_COUNT = 10
 LISTED_ITEM_COUNT = 4
-MAX_WRAPPED_COLUMNS = 5
+MAX_UNWRAPPED_LENGTH = 12
+"""Longer values wrap, so that a table with many columns fits the page."""
 
 STYLE = """
-body { max-width: 1000px; margin: 24px auto; padding: 0 16px; color: #18212e; font: 14px/1.4 system-ui, sans-serif; }
+body { max-width: 1200px; margin: 24px auto; padding: 0 16px; color: #18212e; font: 14px/1.4 system-ui, sans-serif; }
 table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nums; }
-th, td { padding: 3px 14px 3px 0; border-bottom: 1px solid #dce1e8; text-align: left; vertical-align: top; }
+th, td { padding: 3px 10px 3px 0; border-bottom: 1px solid #dce1e8; text-align: left; vertical-align: top; }
 td:last-child { min-width: 4em; overflow-wrap: break-word; }
 section { overflow-x: auto; }
 h1, td:only-child { overflow-wrap: anywhere; }
-.wide td { white-space: nowrap; }
+td.short { white-space: nowrap; }
 figure { margin: 0 0 14px; }
 figcaption span { display: inline-block; margin-left: 10px; }
 figure > svg { width: calc(100% - 94px); margin-left: 74px; font-size: 12px; }
@@ -48,7 +49,7 @@ def render_report(report: Report, summary: Mapping[str, str]) -> str:
         "Promises": _render_table(("promise", "violations", "examples"), promises),
         "Generations": _render_records(report.generations),
         "Faults and operator actions": _render_records(report.faults),
-        "Towers with the lowest on-time share": _render_records(worst_towers),
+        "Towers with the lowest on-time share": _render_rows(list(map(_describe_tower, worst_towers))),
         "Machines, with their connected towers": _render_hosts(report),
     }
     name = escape(report.scenario_name)
@@ -122,6 +123,16 @@ def _compute_on_time_share(tower: TowerRow) -> float:
     return tower.on_time_count / tower.low_confidence_count if tower.low_confidence_count else 1.0
 
 
+def _describe_tower(tower: TowerRow) -> dict[str, object]:
+    return {
+        "tower": tower.tower_id,
+        "on-time share": format_share(tower.on_time_count, tower.low_confidence_count),
+        "on time": tower.on_time_count,
+        "low confidence": tower.low_confidence_count,
+        "decisions": tower.decision_count,
+    }
+
+
 def _render_records(records: Sequence[msgspec.Struct]) -> str:
     columns = [name.replace("_", " ") for name in records[0].__struct_fields__] if records else []
     return _render_table(columns, [msgspec.structs.astuple(record) for record in records])
@@ -133,9 +144,13 @@ def _render_rows(rows: Sequence[Mapping[str, object]]) -> str:
 
 def _render_table(columns: Sequence[str], rows: Sequence[Iterable[object]]) -> str:
     header = "".join(f"<th>{escape(column)}</th>" for column in columns)
-    lines = ["".join(f"<td>{escape(_format_value(value))}</td>" for value in row) for row in rows]
-    start = '<table class="wide">' if len(columns) > MAX_WRAPPED_COLUMNS else "<table>"
-    return start + "".join(f"<tr>{line}</tr>\n" for line in (header, *lines) if line) + "</table>" if rows else ""
+    lines = ["".join(_render_cell(_format_value(value)) for value in row) for row in rows]
+    return "<table>" + "".join(f"<tr>{line}</tr>\n" for line in (header, *lines) if line) + "</table>" if rows else ""
+
+
+def _render_cell(text: str) -> str:
+    start = "<td>" if len(text) > MAX_UNWRAPPED_LENGTH else '<td class="short">'
+    return f"{start}{escape(text)}</td>"
 
 
 def _format_value(value: object) -> str:

@@ -22,7 +22,7 @@ def describe_interval(row: IntervalRow) -> dict[str, object]:
         "towers": row.group,
         "seconds": f"{row.start_s}-{row.end_s}",
         "rows": f"{row.low_confidence_count:,}",
-        "on time": _format_share(row.on_time_count, row.low_confidence_count),
+        "on time": format_share(row.on_time_count, row.low_confidence_count),
         "p99.9 ms": row.escalated_p999_ms,
         **({} if row.steal_share is None else texts),
         "mean/p99 ms": ", ".join(times),
@@ -44,7 +44,7 @@ def describe_steal_classes(hosts: Sequence[HostRow]) -> list[dict[str, object]]:
                     "steal": f"{low:.1%}-{high:.1%}",
                     "hosts": len(members),
                     "rows": f"{row_count:,}",
-                    "on time": _format_share(sum(host.on_time_count for host in members), row_count),
+                    "on time": format_share(sum(host.on_time_count for host in members), row_count),
                     "miss causes": format_counts(sum((Counter(host.miss_causes) for host in members), Counter())),
                 }
             )
@@ -55,5 +55,5 @@ def format_counts(counts: Mapping[str, int]) -> str:
     return ", ".join(f"{name} {count:,}" for name, count in Counter(counts).most_common() if count)
 
 
-def _format_share(part: int, whole: int) -> str | None:
+def format_share(part: int, whole: int) -> str | None:
     return f"{part / whole:.3%}" if whole else None

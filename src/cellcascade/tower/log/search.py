@@ -47,6 +47,7 @@ def search_log(
     found: list[_Matches] = []
     class_names: set[str] = set()
     end_s, limit, match_count = time.monotonic() + MAX_SEARCH_S, query.limit, 0
+    skip_count = query.skip_count
     for schema, segment, entry in _iterate_entries(disk, segments, query):
         yield
         if answer.next_ms is not None and entry.decisions.first_ms > answer.next_ms:
@@ -63,7 +64,11 @@ def search_log(
             if schema is None or records is None:
                 dropped = DecisionCounts(entry.decisions.first_ms, entry.decisions.last_ms, {name: count})
                 answer.dropped = dropped.merge(answer.dropped)
-            elif (is_match := _match_records(query, schema, records)).any():
+                continue
+            is_match = _match_records(query, schema, records)
+            skipped = np.flatnonzero(is_match & (records["time_ms"] == query.since_ms))[:skip_count]
+            is_match[skipped], skip_count = False, skip_count - len(skipped)
+            if is_match.any():
                 input_dtype, inputs = get_input_dtype(schema), None
                 if query.includes_inputs:
                     inputs = _read_part(disk, segment, entry, name + INPUTS_SUFFIX, input_dtype)
@@ -78,6 +83,9 @@ def search_log(
     for counts in unsaved_counts:
         if _can_match(IndexEntry(counts), query):
             answer.dropped = counts.merge(answer.dropped)
+    answer.next_skip_count = sum(int((records["time_ms"] == answer.next_ms).sum()) for _, records, _ in found)
+    if answer.next_ms == query.since_ms:
+        answer.next_skip_count += query.skip_count
     answer.groups = _pack_groups(found)
     return answer
 

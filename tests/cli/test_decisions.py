@@ -119,3 +119,11 @@ def test_notes_say_what_is_missing(run_command):
     ):
         assert text in result.stderr
     assert "2 decisions have this request ID" in run_command("t-1", "--id=7")[0].stderr
+
+
+def test_printed_options_continue_within_a_millisecond(run_command):
+    result, _ = run_command("t-1", "--since=2026-03-01", next_ms=TIME_MS, next_skip_count=2)
+    _, query = run_command("t-1", *result.stderr.partition("continue with ")[2].splitlines()[0].split())
+    assert (query.since_ms, query.skip_count) == (TIME_MS, 2)
+    with pytest.raises(InputError, match="--skip needs the --since"):
+        run_command("t-1", "--skip=2")

@@ -129,6 +129,7 @@ async def test_audit_log_has_each_result_with_its_model_hash(core):
         ("publish", "refused", None, refusal.model_hash),
     ]
     assert events[-2]["model_hash"] == refusal.model_hash not in hashes.values()
+    assert ("rolled_back", 2) in [(item["verdict"], item["generation"]) for item in core.list_events("verdict_changed")]
     assert "the head is 3" in events[-3]["reason"]
     assert "has no handoff output" in events[-1]["reason"]
 

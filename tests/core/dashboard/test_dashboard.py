@@ -5,11 +5,13 @@ import contextlib
 import re
 import shutil
 import subprocess
+import time
 from types import SimpleNamespace
 
 import aiohttp
 import msgspec
 import pytest
+from msgspec.structs import replace
 from playwright.async_api import async_playwright, expect
 
 from cellcascade.admin.monitoring import ALERT_RULES_PATH, render_prometheus_files
@@ -18,7 +20,8 @@ from cellcascade.config.telemetry import TelemetrySettings
 from cellcascade.core.dashboard import server
 from cellcascade.core.dashboard.server import Dashboard
 from cellcascade.core.fleet_status import FleetStatus
-from cellcascade.generation.history import ReleaseRecord, TrialProgress
+from cellcascade.generation.comparison import Comparison, Estimate, Figure, TypeComparison
+from cellcascade.generation.history import RefusedImport, ReleaseRecord, RolloutProgress, TrialProgress, WaveProgress
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.link.rpc import Peer, Router
@@ -27,6 +30,7 @@ from cellcascade.model.training.action_costs import CostComparison
 from cellcascade.model.training.scores import CostSums, HeadScore
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.telemetry.messages import REPORT_HUB, HubReport
+from tests.core.dashboard.browser import open_page, requires_chromium, save_screenshot, search_nodes
 from tests.telemetry.support import (
     DirectTransport,
     build_fleet,
@@ -38,11 +42,9 @@ from tests.telemetry.support import (
 )
 from tests.waiting import wait_until
 
-expect.set_options(timeout=30_000)
 requires_prometheus = pytest.mark.skipif(
     not (shutil.which("prometheus") and shutil.which("promtool")), reason="Prometheus is not installed"
 )
-requires_chromium = pytest.mark.skipif(not shutil.which("chromium"), reason="Chromium is not installed")
 SCORES = (HeadScore(DecisionType.HANDOFF, 25.0, (90, 10), (85, 5), CostSums(0, 100, 10, 10)),)
 HISTORY = [
     ReleaseRecord(generation=5, timestamp_seconds=3, kind="rollback", cause="automatic", restores=3),
@@ -68,7 +70,11 @@ async def site():
     """
     port, router = find_free_port(), Router()
     fleet = build_fleet([150] * 60, http_port=port, telemetry=TelemetrySettings(report_interval_s=600))
-    context = create_context(fleet, "core-a")
+    towers = (
+        replace(tower, labels={"region": "<b>west" if index < 3000 else "east", "site": tower.id})
+        for index, tower in enumerate(fleet.towers)
+    )
+    context = create_context(fleet := replace(fleet, towers=tuple(towers)), "core-a")
     context.metrics.update({"store_has_quorum": 1, "canary_verdicts_total:release": 1})
     context.metrics["certificate_expiry_timestamp_seconds"] = 2e9
     overview = CoreStatus(
@@ -80,8 +86,8 @@ async def site():
         HISTORY,
         TrialProgress(5, "fleet", 1, 9, 4, 0, "evidence"),
     )
-    context.conditions["disk_full"] = "no space"
-    dashboard = Dashboard(context, fleet_status := FleetStatus(context, router), lambda: overview)
+    context.conditions["disk_full"], overviews = "no space", [overview]
+    dashboard = Dashboard(context, fleet_status := FleetStatus(context, router), lambda: overviews[-1])
 
     async def send_reports(hub, uptime_s, generation):
         rates = {"decisions_total": 100, "escalated_total": 5, "fallbacks_total:timeout": 5 * (hub.id == "hub-7")}
@@ -116,7 +122,12 @@ async def site():
         await stack.enter_async_context(run_components(fleet_status))
         await stack.enter_async_context(run_listener(dashboard, port))
         yield SimpleNamespace(
-            url=f"http://127.0.0.1:{port}", fleet=fleet, send_reports=send_reports, stop_listener=stack.aclose
+            url=f"http://127.0.0.1:{port}",
+            fleet=fleet,
+            send_reports=send_reports,
+            stop_listener=stack.aclose,
+            overviews=overviews,
+            status=fleet_status,
         )
 
 
@@ -186,14 +197,73 @@ async def test_dashboard_shows_and_follows_the_fleet(site):
 
 @requires_chromium
 async def test_dashboard_names_a_drifted_input_and_its_towers(site):
-    async with (
-        async_playwright() as playwright,
-        await playwright.chromium.launch(executable_path=shutil.which("chromium")) as browser,
-    ):
-        await (page := await browser.new_page()).goto(site.url)
+    async with open_page(site.url) as page:
         await expect(page.locator("#problems")).to_contain_text("input_drift on tower-7-6, tower-7-7: <u>RSRP #1")
         await page.locator("#drift").get_by_text("<u>RSRP #1").click()
         await expect(page.locator("#conditions tbody tr")).to_contain_text(["tower-7-6", "tower-7-7"])
+
+
+@requires_chromium
+async def test_dashboard_finds_towers_by_label_state_and_failures(site):
+    site.status.hub_scores, site.status.hub_scores_generation = {"tower-0-0": SCORES}, 3
+    async with open_page(site.url) as page:
+        await expect(page.locator("#labels")).to_have_text("region=<b>west3,000region=east6,000")
+        await expect(page.locator("#labels .degraded")).to_have_attribute("title", "150 degraded")
+        await expect(page.locator("#worst a")).to_have_count(10)
+        await expect(page.locator("#worst")).to_contain_text(re.compile(r"^tower-7-\d+5/s · 50.0% on time"))
+        await page.get_by_role("link", name="region=<b>west").click()
+        await expect(page.locator("#detail-title")).to_contain_text("3,000 nodes match “region=<b>west” (2,500 are not")
+        await expect(page.locator("#facts")).to_contain_text("Generations3,000 on 5Decisions/s300,000On time95.23%")
+        await expect(page.locator("#facts dt")).to_contain_text(["model of generation 5", "model of generation 3"])
+        await expect(page.locator("#towers tbody tr").first).to_contain_text(
+            "0.250 of generation 50.250 of generation 3"
+        )
+        await search_nodes(page, "disconnected")
+        await expect(page.locator("#detail-title")).to_have_text("153 nodes match “disconnected”")
+
+
+@requires_chromium
+async def test_dashboard_shows_the_generation_in_service_comparisons_and_recent_commands(site):
+    now_s, figure = time.time(), Figure("cost", Estimate(0.2, 0.01), Estimate(0.1, 0.01), Estimate(-0.1, 0.01))
+    history = [
+        replace(
+            HISTORY[2],
+            generation=number,
+            comparison=Comparison(number - 1, (TypeComparison("handoff", 9, 0.1, True, (figure,)),)),
+        )
+        for number in range(15, 0, -1)
+    ]
+    served = (replace(SCORES[0], correct_counts=(48, 5)),)
+    rollback = replace(
+        HISTORY[0], generation=16, timestamp_seconds=now_s - 9, cause="rollback by ana", tower_scores=served
+    )
+    site.overviews.append(
+        replace(
+            site.overviews[0],
+            release=Release(sequence=1, head=17, released=16),
+            history=[rollback, *history],
+            refused_imports=(RefusedImport(now_s, "ben", "<u>v2", "", "its actions cost more"),),
+            rollout=RolloutProgress(17, "held", True, (WaveProgress("", 90, True), WaveProgress("a=<i>", 10, True))),
+        )
+    )
+    async with open_page(site.url) as page:
+        await expect(page.locator("#served-quality")).to_contain_text("Generation 16, in service: accuracy 53.0%")
+        await expect(page.locator("#quality .y-axis").last).to_have_text("90.0%53.0%")
+        await expect(page.locator("#quality .x-axis").last).to_have_text("generation 1generation 16")
+        await expect(page.locator("#notices li")).to_contain_text(
+            ["refused the import <u>v2 by ben: its actions cost more", "rollback by ana restored generation 3"]
+        )
+        await expect(page.locator("#waves li")).to_contain_text(
+            ["canaries90 towers · passed", "a=<i>10 towers", "all other towers8,900 towers · waiting for promote"]
+        )
+        rows = page.locator("#history tbody tr")
+        await expect(rows.first).to_contain_text("publish of <u>v2 by benrefusedits actions cost more")
+        await expect(rows.nth(2)).to_contain_text(
+            "handoff against 14: \u22120.1000 (\u22120.1196 to \u22120.0804) better"
+        )
+        await page.evaluate("scrollTo(0, document.getElementById('releases').offsetTop)")
+        await expect(rows.nth(11)).to_be_in_viewport(ratio=1)
+        await save_screenshot(page, "large-fleet")
 
 
 @requires_chromium

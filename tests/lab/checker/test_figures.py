@@ -12,6 +12,9 @@ from cellcascade.lab.checker.events import read_json_lines
 from cellcascade.lab.checker.observer import Observation, Observer
 from cellcascade.lab.checker.outputs import compute_pr_auc
 from cellcascade.lab.checker.run import check_run
+from cellcascade.lab.report.html_page import render_report
+from cellcascade.telemetry.escalations import STAGES, StageTime
+from tests.core.dashboard.browser import open_page, requires_chromium
 from tests.lab.checker.synthetic_history import SyntheticHistory
 
 
@@ -107,3 +110,32 @@ def test_failed_page_starts_with_the_failure_and_the_overrides(tmp_path):
     history.check(tmp_path, overrides=("network.tower.loss=0.5",))
     start = (tmp_path / "report.html").read_text().partition("<h2>Summary")[0]
     assert start.index("violations of deadline") < start.index("--set network.tower.loss=0.5")
+
+
+def test_page_has_the_last_verdict_of_each_generation_and_the_share_of_the_worst_towers(tmp_path):
+    history = SyntheticHistory()
+    history.edit_row(Source.ESCALATED, source=Source.LOCAL_FALLBACK, reason=FallbackReason.TIMEOUT)
+    for time_s, verdict in ((5, "healthy"), (6, "rolled_back")):
+        history.add_event(time_s, "core", "verdict_changed", generation=1, verdict=verdict, reason="<why>")
+
+    report = history.check(tmp_path)
+
+    assert [row.verdict for row in report.generations[:2]] == ["rolled_back", "in_trial"]
+    page = (tmp_path / "report.html").read_text()
+    assert ">rolled_back<" in page and ">&lt;why&gt;<" in page
+    assert f">{report.on_time_escalation_share:.3%}<" in page.partition("lowest on-time share")[2].partition("<h2>")[0]
+
+
+@requires_chromium
+async def test_every_table_fits_the_page(tmp_path):
+    report = SyntheticHistory().check(tmp_path, groups={"rural-microwave": ["tower"]})
+    for row in report.intervals:
+        row.fallback_counts = dict.fromkeys(("timeout", "hub_overloaded", "generation_unavailable"), 12_345)
+        row.miss_causes = dict.fromkeys(("tower_stall", "link_capacity", "generation_unavailable"), 12_345)
+        row.stage_times = {stage: StageTime(12.5, 20, [1]) for stage in STAGES}
+        row.steal_share = row.round_trip_s = row.loss_ratio = row.worker_utilization = 0.1
+    (tmp_path / "report.html").write_text(render_report(report, {}))
+
+    async with open_page((tmp_path / "report.html").as_uri()) as page:
+        overflows = await page.locator("section").evaluate_all("items => items.map(e => e.scrollWidth - e.clientWidth)")
+    assert set(overflows) == {0}

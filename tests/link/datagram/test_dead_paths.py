@@ -69,3 +69,10 @@ def test_calls_and_escalations_may_take_paths_of_different_length(has_download):
     link.apply_load(200, 10)
     assert link.measure_on_time_share() >= 0.999
     assert link.synced_bytes >= has_download * 10 * 80_000
+
+
+@pytest.mark.parametrize(("loss", "duration_s", "expected"), [(0, 3, 0), (0.05, 30, 1 - 0.95**2)])
+def test_reported_loss_is_the_measured_one(loss, duration_s, expected):
+    link = VirtualLink(loss=loss)
+    link.apply_load(2 if not loss else 50, duration_s)
+    assert link.context.metrics["link_loss_ratio"] == pytest.approx(expected, rel=0.25)

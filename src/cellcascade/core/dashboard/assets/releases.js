@@ -85,9 +85,9 @@ export function describeRollout(core, rolloutShare) {
 // Only the towers' own scores cover the generation in service. The others follow with the next round.
 function renderQuality({ history, release }) {
   const scored = history.filter((record) => record.tower_quality || record.hub_quality).reverse();
-  const charts = [["Log loss", "log_loss", formatLoss], ["Accuracy", "accuracy", formatShare]].flatMap(([title, name, formatValue]) => {
+  const charts = [["Log loss", "log_loss", formatLoss], ["Accuracy", "accuracy", formatShare]].map(([title, name, formatValue]) => {
     const series = Object.fromEntries(Object.entries(QUALITY_SERIES).map(([className, model]) => [className, scored.map((record) => record[model]?.[name] ?? null)]));
-    return [createElement("h3", "", title), createChart([...scored.keys()], series, [], (index) => `generation ${scored[index].generation}`, formatValue)];
+    return createElement("div", "", createElement("h3", "", title), createChart([...scored.keys()], series, [], (index) => `generation ${scored[index].generation}`, formatValue));
   });
   updateChildren(getElement("quality"), charts);
   const lines = [release?.released, release?.canary].filter(Boolean).map((number) => {

@@ -57,6 +57,7 @@ HISTORY = [
         verdict="healthy",
         tower_scores=SCORES,
         tower_only_scores=SCORES,
+        escalation_costs=(CostComparison(DecisionType.HANDOFF, False, 100, 8, 10, 1),),
         cascade_scores=(msgspec.structs.replace(SCORES[0], loss_sum=20.0),),
     ),
 ]
@@ -248,6 +249,7 @@ async def test_dashboard_shows_the_generation_in_service_comparisons_and_recent_
     )
     async with open_page(site.url) as page:
         await expect(page.locator("#served-quality")).to_contain_text("Generation 16, in service: accuracy 53.0%")
+        await expect(page.locator("#served-quality")).to_contain_text("15: handoff 0.0200 ± 0.0100 per row (20.0%)")
         await expect(page.locator("#quality .y-axis").last).to_have_text("90.0%53.0%")
         await expect(page.locator("#quality .x-axis").last).to_have_text("generation 1generation 16")
         await expect(page.locator("#notices li")).to_contain_text(

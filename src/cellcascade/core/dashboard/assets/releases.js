@@ -82,6 +82,15 @@ export function describeRollout(core, rolloutShare) {
   return progress;
 }
 
+function listSavings(history) {
+  const record = history.find((item) => Object.keys(item.escalation_savings).length);
+  if (!record) return [];
+  const texts = Object.entries(record.escalation_savings).map(([type, { per_row: mean, standard_error: error, share }]) => {
+    return `${type} ${mean.toFixed(4)} ± ${error.toFixed(4)} per row${share === null ? "" : ` (${formatShare(share)})`}`;
+  });
+  return [createElement("p", "", createElement("b", "", `Cost that escalation saves in generation ${record.generation}: `), texts.join(", "))];
+}
+
 // Only the towers' own scores cover the generation in service. The others follow with the next round.
 function renderQuality({ history, release }) {
   const scored = history.filter((record) => record.tower_quality || record.hub_quality).reverse();
@@ -95,7 +104,7 @@ function renderQuality({ history, release }) {
     const text = quality ? `accuracy ${formatShare(quality.accuracy)}, log loss ${formatLoss(quality.log_loss)} on ${formatCount(quality.row_count)} outcomes` : "no outcomes yet";
     return createElement("p", "", createElement("b", "", `Generation ${number}, ${number === release.released ? "in service" : "canary"}: `), text);
   });
-  updateChildren(getElement("served-quality"), lines);
+  updateChildren(getElement("served-quality"), [...lines, ...listSavings(history)]);
 }
 
 export function renderReleases(core) {

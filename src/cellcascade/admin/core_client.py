@@ -170,7 +170,8 @@ class CoreClient:
         request = messages.PromoteRequest(
             secrets.token_hex(16), first_generation or rollout.first_generation, selector, is_held
         )
-        while not (generation := (await self.call_leader(messages.PROMOTE, request)).generation):
+        timeout_s = DEFAULT_TIMEOUT_S / 2 if rollout.is_shadow else CALL_TIMEOUT_S  # The site reads a shadow's models.
+        while not (generation := (await self.call_leader(messages.PROMOTE, request, timeout_s)).generation):
             on_wait()
         return await self._confirm_command(Confirmation(request.request_id, awaits_import=True)) or generation
 

@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 from cellcascade.config.fleet import Hub
 from cellcascade.generation.waiting import consume_event
@@ -43,7 +43,7 @@ class FleetStatus:
         """Set by the releaser. A tower's reports of a healthy generation are kept until a newer one is healthy."""
         self.list_served_generations: Callable[[], list[int]] = list
         """The released generation is first."""
-        self.watched_ids: Container[str] = ()
+        self.watched_ids: Collection[str] = ()
         """The towers of which the current trial needs every report."""
         self.list_queries: Callable[[str, HubReport], list[DecisionQuery]] = lambda machine_id, report: []
         self._context = context

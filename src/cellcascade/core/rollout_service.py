@@ -35,6 +35,7 @@ class RolloutService:
         self._leadership = leadership
         self._importer = importer
         self._releaser = releaser
+        self._waiting_id = ""
         router.add_handler(messages.PROMOTE, self._promote_import)
         router.add_handler(messages.END_SHADOW, self._end_shadow_run)
 
@@ -58,13 +59,16 @@ class RolloutService:
             raise InputError("releases are paused; run `cellcascade resume` first")
         if request.is_held and not request.selector:
             raise InputError(f"generation {rollout.generation} is held already; name the towers of the next wave")
-        if request.selector:  # This precedes the wait, so that a wrong selector is refused at once.
-            wider = await asyncio.to_thread(add_wave, rollout, request.selector, self._context.fleet)
-            state = base.state.update_release(rollout=wider)
         if not (rollout.has_passed and base.state.release.canary == rollout.generation):
+            if request.selector and request.request_id != self._waiting_id:  # Refuse a wrong selector at once.
+                await asyncio.to_thread(add_wave, rollout, request.selector, self._context.fleet)
+            self._waiting_id = request.request_id
             await asyncio.sleep(LONG_POLL_S)
             return PublishProgress()
-        if not request.selector:
+        if request.selector:
+            wider = await asyncio.to_thread(add_wave, rollout, request.selector, self._context.fleet)
+            state = base.state.update_release(rollout=wider)
+        else:
             state = base.state.release_head(rollout.generation, is_trial_enforced=True)
         await self._replica.commit_release(base, state.add_request(request.request_id))
         self._log_command(peer, "promote", rollout.generation, request.selector)

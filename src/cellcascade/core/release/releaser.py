@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from cellcascade.core.fleet_status import FleetStatus
-from cellcascade.core.policy.state import CoreState
+from cellcascade.core.policy.state import CoreState, Trial
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.release import selection
 from cellcascade.core.release.baseline import find_verified_generation
@@ -37,6 +37,8 @@ from cellcascade.storage.record_file import read_dispensable_record, write_recor
 
 TRIAL_FILE = "trial"
 REJECTION_CONDITION_S = 3600.0
+MAX_CONTINUOUS_TOWER_COUNT = 400
+"""A trial that watches more towers, as one with dozens of regions does, is evaluated once per report interval."""
 MIN_OBSERVED_INTERVAL_COUNT = 2
 """After its start or an outage of all hubs, a site needs this many report intervals to learn which nodes report."""
 
@@ -183,7 +185,14 @@ class Releaser:
         return start_stage
 
     async def _advance_trial(self) -> None:
+        if len(self._status.watched_ids) > MAX_CONTINUOUS_TOWER_COUNT:
+            await asyncio.sleep(self._context.fleet.telemetry.report_interval_s)
         base = self._replica.snapshot
+        trial = base.state.get_trial()
+        if trial and base.state.release.get_rollout(trial.generation) and not self._get_evaluator(trial):
+            # Dividing 30,000 towers into waves takes half a second.
+            self._start_evaluation(await asyncio.to_thread(self._build_evaluator, base, trial))
+            base = self._replica.snapshot
         self._update_conditions(base.state)
         evaluator = self._evaluate_trial(base)
         uptime_s = asyncio.get_running_loop().time() - self._start_s
@@ -227,13 +236,8 @@ class Releaser:
         if trial is None:
             self._status.watched_ids = ()
             return None
-        if not self._evaluator or self._evaluator.trial != trial or self._evaluator.tower_count != len(fleet.towers):
-            saved = self._saved_history
-            history = copy.deepcopy(saved) if saved and saved.trial == trial else TrialHistory(trial)
-            baseline = trial.baseline if trial.is_enforced else find_verified_generation(base, trial) or trial.baseline
-            self._evaluator = TrialEvaluator(history, base, fleet, baseline)
-            self._passed_since_s, self._clock = math.inf, _TrialClock(now_s)
-        evaluator, clock = self._evaluator, self._clock
+        evaluator = self._get_evaluator(trial) or self._start_evaluation(self._build_evaluator(base, trial))
+        clock = self._clock
         if (rollout := base.state.release.get_rollout(trial.generation)) and rollout.has_passed:
             evaluator.history.passed_description = evaluator.history.passed_description or "the wave has passed"
         evidence = self._evidence = evaluator.evaluate_reports(fleet, base.state.release, reports, now_s, clock.age_s)
@@ -247,6 +251,21 @@ class Releaser:
             self._evidence = evidence._replace(result="passed", description=evaluator.history.passed_description)
         elif trial.stage == "canary" and self._has_passed(evaluator):
             evaluator.history.passed_description = evidence.description
+        return evaluator
+
+    def _get_evaluator(self, trial: Trial) -> TrialEvaluator | None:
+        evaluator, tower_count = self._evaluator, len(self._context.fleet.towers)
+        return evaluator if evaluator and (evaluator.trial, evaluator.tower_count) == (trial, tower_count) else None
+
+    def _build_evaluator(self, base: Snapshot, trial: Trial) -> TrialEvaluator:
+        saved = self._saved_history
+        history = copy.deepcopy(saved) if saved and saved.trial == trial else TrialHistory(trial)
+        baseline = trial.baseline if trial.is_enforced else find_verified_generation(base, trial) or trial.baseline
+        return TrialEvaluator(history, base, self._context.fleet, baseline)
+
+    def _start_evaluation(self, evaluator: TrialEvaluator) -> TrialEvaluator:
+        self._evaluator = evaluator
+        self._passed_since_s, self._clock = math.inf, _TrialClock(asyncio.get_running_loop().time())
         return evaluator
 
     def _is_blind(self) -> bool:

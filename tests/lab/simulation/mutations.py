@@ -13,6 +13,7 @@ from cellcascade.core.quorum.writer import QuorumWriter
 from cellcascade.core.recovery import adoption, merge, survey
 from cellcascade.core.recovery.coordinator import RecoveryCoordinator
 from cellcascade.core.recovery.survey import Survey
+from cellcascade.core.release import importer
 from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.delta.id_set import DeltaIdSet
@@ -276,7 +277,14 @@ async def read_core_ledger(replica, base, manifest):
     return base.ledger
 
 
+def remove_resumed_waves(monkeypatch):
+    """A recovery commits a held import again without its towers."""
+    monkeypatch.setattr(importer, "resume_rollout", lambda state: None)
+    select_faults(monkeypatch, site_faults.restore_core, hub_count=1)
+
+
 VIOLATED_PROMISES = {
+    remove_resumed_waves: "held_import",
     remove_branch_retention: "exactly_once",
     remove_ledger_transfer: "exactly_once",
     remove_recovery_after_reboot: "content_hash",
@@ -299,5 +307,5 @@ VIOLATED_PROMISES = {
     remove_catch_up: "staleness",
     remove_generation_pin: "generation_match",
 }
-CATCHING_SEEDS = {remove_move_record: 2, remove_branch_retention: 1, remove_guest_registry: 2}
+CATCHING_SEEDS = {remove_resumed_waves: 2, remove_move_record: 2, remove_branch_retention: 1, remove_guest_registry: 2}
 """The seed to try first, if not 0. Any change of timing can outdate it, and the test then searches."""

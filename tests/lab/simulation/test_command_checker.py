@@ -5,7 +5,16 @@ import pytest
 from msgspec.structs import replace
 
 from cellcascade.generation.manifest import Release
-from cellcascade.lab.simulation.command_checker import EXCLUSION, MODELS, PAUSE, Command, CommandChecker, Observation
+from cellcascade.generation.rollout import Rollout, TowerSet, Wave
+from cellcascade.lab.simulation.command_checker import (
+    EXCLUSION,
+    MODELS,
+    PAUSE,
+    Command,
+    CommandChecker,
+    Observation,
+    format_waves_subject,
+)
 from cellcascade.lab.simulation.network import MAX_DELAY_S
 
 RESUMED = Release(sequence=9, head=9, released=9)
@@ -84,3 +93,11 @@ def test_command_of_a_forced_epoch_may_be_missing_only_until_the_excluded_hubs_s
     assert checker.list_lost_commands(Observation(40, replace(RESUMED, min_generation=2_000_001), 1))
     checker.record_epoch(30, 2_000_001, lacks_excluded_hub=False)
     assert checker.list_lost_commands(Observation(40, RESUMED, 1))
+
+
+@pytest.mark.parametrize(("first_generation", "wave_count", "is_lost"), [(4, 1, True), (4, 2, False), (5, 1, False)])
+def test_open_rollout_has_its_confirmed_waves(first_generation, wave_count, is_lost):
+    checker = build_checker(format_waves_subject(4), build_command(2, 20, 21))
+    waves = (Wave("", 1),) * wave_count
+    rollout = Rollout(generation=9, first_generation=first_generation, waves=waves, towers=TowerSet())
+    assert bool(checker.list_lost_commands(Observation(40, replace(RESUMED, rollout=rollout), 1))) == is_lost

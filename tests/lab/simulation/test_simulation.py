@@ -26,12 +26,20 @@ def test_seed_keeps_every_promise(seed):
     assert all(result.counts[name] for name in ("faults", "deltas_acknowledged", "escalated"))
 
 
+def test_seed_with_rollouts_keeps_every_promise():
+    result = simulate_seed(0, has_rollouts=True)
+    assert result.has_passed, result.error or result.violations.examples
+
+
 @pytest.mark.timeout(1500)
 @pytest.mark.parametrize("apply_mutation", VIOLATED_PROMISES)
 def test_mutation_is_caught(apply_mutation, monkeypatch):
     apply_mutation(monkeypatch)
     promise, first_seed = VIOLATED_PROMISES[apply_mutation], CATCHING_SEEDS.get(apply_mutation, 0)
-    assert any(simulate_seed(seed).violations.counts.get(promise) for seed in dict.fromkeys([first_seed, *range(99)]))
+    results = (
+        simulate_seed(seed, has_rollouts=promise == "held_import") for seed in dict.fromkeys([first_seed, *range(99)])
+    )
+    assert any(result.violations.counts.get(promise) for result in results)
 
 
 @pytest.mark.parametrize(("kind", "hub_count"), [(replace_running_core, 3), (lose_register_during_write, 1)])

@@ -17,7 +17,8 @@ from cellcascade.lab.workload.lookup_table import add_lookup_table
 from cellcascade.lab.workload.recurrent_model import create_recurrent_model
 from cellcascade.model.format.rows import concatenate_rows, select_rows
 from cellcascade.model.format.tensors import replace_spec
-from cellcascade.model.spec import LabelledRows, Model, ModelPair, Precision
+from cellcascade.model.serving.int8_runtime import select_int8_runtime
+from cellcascade.model.spec import Floats, LabelledRows, Model, ModelPair, Precision
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.pair import train_model_pair
 from cellcascade.storage.blob_ref import BlobRef
@@ -51,7 +52,8 @@ def train_pair(plan_directory: Path, settings: ModelSettings, workload: Workload
         hub = create_recurrent_model(workload.hub_feature_count, step_count, workload.heads, seed)
     tower = add_lookup_table(tower, int(settings.tower_table_mb * 1e6), is_trainable=True, seed=seed)
     hub = add_lookup_table(hub, int(settings.hub_table_mb * 1e6), is_trainable=False, seed=seed + 1)
-    tower, hub = _set_precision(tower, settings.tower_precision), _set_precision(hub, settings.hub_precision)
+    tower = _set_precision(tower, settings.tower_precision, rows.features)
+    hub = _set_precision(hub, settings.hub_precision, rows.features)
     if tower is not pair.tower or hub is not pair.hub:
         calibration_rows = select_rows(rows, np.arange(len(rows))[-_CALIBRATION_ROW_COUNT:])
         gates = calibrate_gates(tower, hub, calibration_rows, settings.low_confidence_share)
@@ -72,10 +74,10 @@ def _draw_training_rows(settings: ModelSettings, workload: Workload, seed: int) 
     return select_rows(rows, np.random.default_rng(seed).permutation(len(rows)))
 
 
-def _set_precision(model: Model, precision: Precision) -> Model:
-    if precision == "float32":
-        return model
-    return replace_spec(model, precision=precision, device="gpu" if precision == "float16" else "cpu")
+def _set_precision(model: Model, precision: Precision, features: Floats) -> Model:
+    if precision == "int8":
+        return select_int8_runtime(model, features)[0]
+    return replace_spec(model, precision=precision, device="gpu") if precision == "float16" else model
 
 
 def load_pair(plan_directory: Path, stored: StoredPair) -> ModelPair:

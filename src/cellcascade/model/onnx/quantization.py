@@ -123,14 +123,15 @@ def _quantize_rows(nodes: NodeList, values: str, source_operator: str | None) ->
 
 def quantize_weight(weight: Floats, is_transposed: bool) -> tuple[NDArray[np.int8], Floats]:
     """Return the codes, as outputs by inputs, and the scale of each output. Every int8 runtime serves this grid."""
-    columns = weight if is_transposed else weight.T
-    codes, scales = np.empty_like(columns, np.int8), np.empty(len(columns), np.float32)
-    slice_size = max(1, _SLICE_WEIGHT_COUNT // columns.shape[1])
-    for start in range(0, len(columns), slice_size):
+    axis = 1 if is_transposed else 0
+    magnitudes = np.maximum(weight.max(axis, keepdims=True), -weight.min(axis, keepdims=True))
+    scales = np.maximum(magnitudes, _MIN_MAGNITUDE) / 127
+    codes, divisors = np.empty(weight.shape, np.int8), np.broadcast_to(scales, weight.shape)
+    slice_size = max(1, _SLICE_WEIGHT_COUNT // weight.shape[1])
+    for start in range(0, len(weight), slice_size):
         part = slice(start, start + slice_size)
-        scales[part] = np.abs(columns[part]).max(axis=1, initial=float(_MIN_MAGNITUDE)) / 127
-        codes[part] = np.rint(columns[part] / scales[part, np.newaxis])
-    return codes, scales
+        codes[part] = np.rint(weight[part] / divisors[part])
+    return codes if is_transposed else codes.T, scales.reshape(-1)
 
 
 @functools.cache

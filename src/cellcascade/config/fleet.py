@@ -103,6 +103,8 @@ class HubMachine(Node, frozen=True, kw_only=True):
     """Port of the metrics; 0 disables them."""
     worker_count: Annotated[int, msgspec.Meta(ge=1, le=64)] = 1
     """Escalation worker processes. Each needs one core."""
+    core_count: Annotated[int, msgspec.Meta(ge=0, le=1024)] = 0
+    """CPU cores, for `plan` and `publish` only. A large model runs on a worker's share of them. With 0, on one core."""
 
     @property
     def tcp_ports(self) -> range:

@@ -13,6 +13,7 @@ from cellcascade.hub.escalation.model_loader import ModelLoader
 from cellcascade.model.format.tensors import build_model, replace_spec
 from cellcascade.model.onnx.graph import FEATURES_NAME
 from cellcascade.model.onnx.mlp_graph import GraphBuilder
+from cellcascade.model.serving import cost
 from cellcascade.model.serving.runtime import RuntimeOptions, load_runtime
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 from cellcascade.storage.file_disk import FileDisk
@@ -59,7 +60,7 @@ def test_model_for_a_gpu_is_refused_without_one(tmp_path):
 
 @pytest.mark.parametrize(("available_bytes", "expected_count"), [(0, 1), (1 << 30, 2)])
 def test_second_runtime_is_loaded_only_if_it_fits_in_memory(tmp_path, monkeypatch, available_bytes, expected_count):
-    monkeypatch.setattr(model_loader, "_CALL_S_PER_THREAD", 1e-9)
+    monkeypatch.setattr(cost, "_CALL_S_PER_THREAD", 1e-9)
     monkeypatch.setattr(model_loader, "measure_available_bytes", lambda: available_bytes)
     monkeypatch.setattr(model_loader, "load_runtime", load_runtime := Mock(wraps=model_loader.load_runtime))
     ModelLoader(tmp_path, 1, 2, None).load_model(save_generation(tmp_path, create_pair(1).hub))

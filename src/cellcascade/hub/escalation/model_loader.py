@@ -1,6 +1,5 @@
 """Loads and measures the hub models of one worker process."""
 
-import math
 import time
 from collections.abc import Hashable
 from dataclasses import dataclass
@@ -26,11 +25,6 @@ from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
-_TYPICAL_CALL_ROWS = 12
-_CALL_S_PER_THREAD = 0.002
-"""With less work than this for each thread, synchronization takes most of the gain (journal/dense-models.md)."""
-_MIN_THREAD_SPEEDUP = 1.2
-
 
 class LoadedModel(NamedTuple):
     model: ServedModel
@@ -50,6 +44,11 @@ def estimate_load_bytes(blobs: BlobStore, spec: ModelSpec) -> tuple[int, set[Blo
     dense_bytes = sum(tensor.blob.size_bytes for tensor in spec.tensors if tensor.name not in table_names)
     copy_count = 1 if spec.device == "gpu" else 2 if spec.precision == "int8" else 3.25
     return int(copy_count * dense_bytes), {tensor.blob for tensor in spec.tensors if tensor.name in table_names}
+
+
+class _Timing(NamedTuple):
+    thread_count: int
+    cost: ModelCost
 
 
 @dataclass
@@ -84,7 +83,8 @@ class ModelLoader:
         """Generations share the tensors that their runtimes read in place."""
         self._runtimes: WeakValueDictionary[BlobRef, _MeasuredRuntime] = WeakValueDictionary()
         """By spec. A rollback to resident weights therefore needs neither time nor memory."""
-        self._thread_counts: dict[Hashable, int] = {}
+        self._timings: dict[Hashable, _Timing] = {}
+        """By structure."""
 
     def load_model(self, manifest: Manifest) -> LoadedModel:
         if (runtime := self._runtimes.get(spec_ref := manifest.hub.spec)) is None:
@@ -99,30 +99,32 @@ class ModelLoader:
         if spec.device == "gpu" and self._gpu_device is None:
             raise InputError(f"the hub model needs a CUDA GPU and the `gpu` extra; {self._gpu_error}")
         model = assemble_model(spec, {ref: self._copy_blob(ref) for ref in spec.list_blobs()})
-        structure = get_structure(spec)
-        loaded = self._measure_model(model, self._thread_counts.get(structure, 1))
-        if structure not in self._thread_counts and spec.device == "cpu":
-            self._thread_counts[structure] = 1
-            useful_count = math.ceil(loaded.cost.predict_duration_s(_TYPICAL_CALL_ROWS) / _CALL_S_PER_THREAD)
-            thread_count = min(useful_count, int(self._core_count / self._worker_count))
-            if thread_count > 1 and self._has_memory_for_trial(spec):
-                threaded = self._measure_model(model, thread_count)
-                if threaded.rows_per_s > _MIN_THREAD_SPEEDUP * loaded.rows_per_s:
-                    self._thread_counts[structure], loaded = thread_count, threaded
-        return loaded
+        is_new = (structure := get_structure(spec)) not in self._timings
+        timing = self._timings.get(structure)
+        if timing and timing.thread_count > 1:  # A timing would compete for the cores with the generation in service.
+            runtime = load_runtime(model, True, RuntimeOptions(timing.thread_count))
+        else:
+            runtime, timing = self._measure_model(model, 1)
+        thread_count = timing.cost.count_threads(self._core_count / self._worker_count)
+        if is_new and spec.device == "cpu" and thread_count > 1 and self._has_memory_for_trial(spec):
+            threaded_runtime, threaded = self._measure_model(model, thread_count)
+            if threaded.cost.is_much_faster(timing.cost):
+                runtime, timing = threaded_runtime, threaded
+        self._timings[structure] = timing
+        concurrency = 1 if spec.device == "gpu" else min(self._worker_count, self._core_count)
+        description = Model(model.spec, {}, schema=model.schema)
+        return _MeasuredRuntime(runtime, description, timing.cost, concurrency * timing.cost.compute_hub_rows_per_s())
 
     def _has_memory_for_trial(self, spec: ModelSpec) -> bool:
         """A threaded runtime is loaded beside the first, beyond what the pool reserved. Each worker may do so now."""
         return self._worker_count * estimate_load_bytes(self._blobs, spec)[0] <= measure_available_bytes()
 
-    def _measure_model(self, model: Model, thread_count: int) -> _MeasuredRuntime:
+    def _measure_model(self, model: Model, thread_count: int) -> tuple[Runtime, _Timing]:
         runtime = load_runtime(model, True, RuntimeOptions(thread_count, self._gpu_device))
-        is_on_gpu = model.spec.device == "gpu"
-        get_time_s = time.perf_counter if is_on_gpu or thread_count > 1 else time.thread_time
-        cost = measure_cost(runtime.compute_logits, model.spec.feature_count, get_time_s)
-        concurrency = 1 if is_on_gpu else min(self._worker_count, self._core_count)
-        description = Model(model.spec, {}, schema=model.schema)
-        return _MeasuredRuntime(runtime, description, cost, concurrency * cost.compute_hub_rows_per_s())
+        get_time_s = time.perf_counter if model.spec.device == "gpu" or thread_count > 1 else time.thread_time
+        return runtime, _Timing(
+            thread_count, measure_cost(runtime.compute_logits, model.spec.feature_count, get_time_s)
+        )
 
     def _copy_blob(self, ref: BlobRef) -> memoryview:
         if (copy := self._copies.get(ref)) is None:

@@ -1,5 +1,6 @@
 """The measured duration of a model call, as a function of its row count."""
 
+import math
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -14,6 +15,11 @@ HUB_CALL_S = 0.018
 """The longest call of a busy hub worker. A row waits for the call in progress and then for its own, and about 36 of
 its 60 ms remain for both after a round trip of 10 ms."""
 
+_MIN_THREAD_SPEEDUP = 1.2
+_TYPICAL_CALL_ROWS = 12
+_CALL_S_PER_THREAD = 0.002
+"""With less work than this for each thread, synchronization takes most of the gain (journal/dense-models.md)."""
+_MIN_CORES_WITH_SPARE = 4
 _MAX_MEASURED_ROWS = 768
 _TIMED_CALL_COUNT = 3
 _MIN_ROW_S = 1e-8
@@ -35,6 +41,18 @@ class ModelCost(NamedTuple):
     def compute_hub_rows_per_s(self) -> float:
         """Return the model's rate in calls that meet the escalation deadline, or 0 if one row takes too long."""
         return self.count_rows(HUB_CALL_S) / HUB_CALL_S
+
+    def is_much_faster(self, other: "ModelCost") -> bool:
+        """Return whether this cost justifies more threads than `other` needs."""
+        return self.compute_hub_rows_per_s() > _MIN_THREAD_SPEEDUP * other.compute_hub_rows_per_s()
+
+    def count_threads(self, core_count: float) -> int:
+        """Given the cost on one thread, return how many threads a worker with `core_count` cores should try.
+
+        All threads wait for one that is preempted, so a large worker leaves a core to its I/O and to other processes.
+        """
+        usable_count = int(core_count) - 1 if core_count >= _MIN_CORES_WITH_SPARE else int(core_count)
+        return max(min(math.ceil(self.predict_duration_s(_TYPICAL_CALL_ROWS) / _CALL_S_PER_THREAD), usable_count), 1)
 
 
 def measure_cost(

@@ -4,7 +4,9 @@ from typing import Literal
 
 import msgspec
 
+from cellcascade.generation.comparison import Comparison
 from cellcascade.generation.manifest import GenerationKind
+from cellcascade.model.training.action_costs import Comparisons
 from cellcascade.model.training.scores import Quality, Scores, summarize_scores
 
 SCORED_MODELS = ("tower", "hub", "tower_only", "cascade")
@@ -71,6 +73,8 @@ class ReleaseRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The verdict that `rolled_back` has replaced. It returns if a later rollback undoes that one."""
     reason: str = ""
     """The evidence for `verdict`."""
+    comparison: Comparison | None = None
+    """With the parent of a learned generation, or with the generation that an import replaced, at the commit."""
     tower_scores: Scores = ()
     """The tower model's scores on the outcomes that clients reported while towers served it."""
     hub_scores: Scores = ()
@@ -78,6 +82,8 @@ class ReleaseRecord(msgspec.Struct, frozen=True, kw_only=True):
     tower_only_scores: Scores = ()
     cascade_scores: Scores = ()
     """The scores without escalation, and with every escalation answered, on the same rows of those samples."""
+    escalation_costs: Comparisons = ()
+    """The paired costs of those two, which give the sampling error of the saving."""
     shadow: ShadowResult | None = None
 
     def summarize_quality(self) -> dict[str, Quality | None]:

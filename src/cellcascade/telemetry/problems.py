@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.operator_messages import CoreStatus
+from cellcascade.model.training.savings import summarize_savings
 from cellcascade.telemetry.messages import DRIFT_CONDITION
 from cellcascade.telemetry.summary import FleetSummary, HubSummary, NodeSummary, StandbyState, TowerGroup, TowerList
 
@@ -148,8 +149,10 @@ def _join_examples(examples: Sequence[str], total_count: int) -> str:
 
 
 def _describe_record(record: ReleaseRecord) -> dict[str, object]:
-    fields = msgspec.structs.asdict(record)
+    fields = msgspec.structs.asdict(record) | {"comparison": record.comparison and record.comparison.describe_fields()}
     for model, quality in record.summarize_quality().items():
         fields[f"{model}_quality"] = quality
         del fields[f"{model}_scores"]
+    fields["escalation_savings"] = summarize_savings(record.escalation_costs)
+    del fields["escalation_costs"]
     return fields

@@ -28,7 +28,7 @@ from cellcascade.config.fleet import load_fleet
 from cellcascade.lab.cluster.quotas import create_run_cgroup
 from cellcascade.lab.workload.dense_model import create_dense_model
 from cellcascade.link.identity.credentials import load_credentials
-from cellcascade.model.format.tensors import replace_spec
+from cellcascade.model.serving.int8_runtime import select_int8_runtime
 from cellcascade.model.spec import DecisionType, Head, ModelPair
 from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.pair import train_model_pair
@@ -139,7 +139,7 @@ async def publish_pair(directory: Path, is_dense: bool) -> None:
     heads = tuple(Head(kind, int(ROWS.labels[ROWS.decision_types == kind].max()) + 1) for kind in DecisionType)
     pair = train_model_pair(ROWS, heads, 16, step_count=500, seed=0)
     if is_dense:
-        tower = replace_spec(create_dense_model(pair.tower, 576, ROWS.features, 0), precision="int8")
+        tower = select_int8_runtime(create_dense_model(pair.tower, 576, ROWS.features, 0), ROWS.features)[0]
         pair = ModelPair(tower, pair.hub, calibrate_gates(tower, pair.hub, ROWS, 0.05))
     credentials = load_credentials(directory / "credentials/operator")
     async with connect_core(load_fleet(directory / "fleet.toml"), credentials, 60) as client:

@@ -147,6 +147,14 @@ def test_weights_on_the_int8_grid_give_the_same_answers(dense_model):
     )
 
 
+def test_padding_for_amx_changes_no_answer(dense_model, monkeypatch):
+    logits = []
+    for block_size in (1, 64):
+        monkeypatch.setattr(conversion, "_find_input_block_size", lambda size=block_size: size)
+        logits.append(load_runtime(dense_model).compute_logits(ROWS))
+    np.testing.assert_array_equal(*logits)
+
+
 def test_row_that_is_not_finite_has_no_answer(dense_model):
     runtime, rows = load_runtime(dense_model), ROWS[:5].copy()
     expected = runtime.compute_logits(rows)

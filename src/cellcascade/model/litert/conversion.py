@@ -4,8 +4,10 @@ XNNPACK turns NaN into a number when it quantizes a row. So only operators that 
 supported, and ONNX Runtime keeps every graph that can reject a row.
 """
 
+import functools
 import math
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -29,8 +31,7 @@ from cellcascade.model.spec import Floats, ModelSpec
 _ACTIVATIONS = {"Abs": Operator.ABS, "Relu": Operator.RELU, "Sigmoid": Operator.LOGISTIC, "Tanh": Operator.TANH}
 _ARITHMETIC = {"Add": Operator.ADD, "Sub": Operator.SUB, "Mul": Operator.MUL, "Div": Operator.DIV}
 _COLUMN_AXES_AND_STEPS = ([[1]], [[-1]], [[1], [1]], [[-1], [1]])
-_INPUT_BLOCK_SIZE = 64
-"""The AMX kernel takes up to twice as long if the width of its input is not a multiple of this."""
+_AMX_BLOCK_SIZE = 64
 _MAX_ASINH_ARGUMENT = 1e18
 """Its square is finite."""
 
@@ -146,7 +147,7 @@ class _Converter:
         width = len(matrix)
         if is_quantized:
             codes, scales = quantize_weight(weight, is_transposed)
-            if padding := -x.width % _INPUT_BLOCK_SIZE:  # The range of a quantized row always includes 0.
+            if padding := -x.width % _find_input_block_size():  # No answer changes: a row's range always includes 0.
                 paddings = np.array([[0, 0], [0, padding]], np.int32)
                 x = self.builder.add_operator(Operator.PAD, x, paddings, width=x.width + padding)
                 codes = np.pad(codes, paddings)
@@ -204,6 +205,12 @@ class _Converter:
     def _is_scalar(self, name: str, expected: float) -> bool:
         value = self.values.get(name)
         return isinstance(value, np.ndarray) and value.size == 1 and math.isclose(value.item(), expected, rel_tol=1e-6)
+
+
+@functools.cache
+def _find_input_block_size() -> int:
+    """The AMX kernel takes up to a third longer for other widths than its multiples. Other kernels gain nothing."""
+    return _AMX_BLOCK_SIZE if "amx_int8" in Path("/proc/cpuinfo").read_text() else 1
 
 
 def _check_vector(array: NDArray[Any], width: int) -> Floats:

@@ -19,6 +19,7 @@ from cellcascade.config.distribution import DistributionSettings
 from cellcascade.config.fleet import load_fleet
 from cellcascade.config.telemetry import TelemetrySettings
 from cellcascade.errors import InputError
+from cellcascade.generation.rollout import Rollout, Wave, build_tower_set
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.identity.credentials import format_group_serial, format_serial, load_credentials
 from cellcascade.link.rpc import UnreachableError
@@ -319,3 +320,28 @@ def test_a_push_waits_for_a_tower_that_fetches_its_settings_behind_a_download_on
         assert not (await core.push()).disconnected_ids
 
     VirtualLoop(0).run_coroutine(push_settings())
+
+
+async def test_tower_that_a_held_wave_would_contain_by_chance_is_not_added(core):
+    towers = build_tower_set({"tower-1", "colliding"}, FLEET.towers_by_id)
+    rollout = Rollout(generation=6, first_generation=6, waves=(Wave("id=tower-1", 1),), towers=towers, is_held=True)
+    core.status = replace(core.status, release=replace(core.status.release, head=6, canary=6, rollout=rollout))
+    await core.push(lambda deployment: deployment.add_tower("added", "hub-1"))
+
+    with pytest.raises(InputError, match="colliding would join the waves of generation 6"):
+        await core.push(lambda deployment: deployment.add_tower("colliding", "hub-1"))
+
+    assert core.get_fleet().towers_by_id.keys() == {"tower-1", "tower-2", "added"}
+
+
+async def test_only_the_core_gets_labels_and_a_pull_of_newer_hub_settings_keeps_them(core):
+    old = core.copy_directory("old")
+    await core.push(lambda deployment: deployment.change_towers({"tower-1": {"labels": {"region": "west"}}}))
+    core_package = core.packages[CORE_SCOPE]
+    await core.push()
+    core.packages[CORE_SCOPE] = core_package
+
+    await core.pull(old)
+
+    assert b"labels" not in core.get_settings("hub-1").fleet
+    assert load_fleet(old / "fleet.toml").towers_by_id["tower-1"].labels == {"region": "west"}

@@ -1,13 +1,15 @@
 """Waves, holds and the votes of regions, with scripted towers."""
 
 import asyncio
+from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from cellcascade.core.release.releaser import TRIAL_FILE
 from cellcascade.errors import InputError
 from cellcascade.generation.history import RolloutProgress, WaveProgress
-from cellcascade.generation.operator_messages import RolloutPlan
+from cellcascade.generation.operator_messages import GET_STATUS, RolloutPlan
 from cellcascade.link.rpc import RejectedError
 from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.action_costs import CostComparison
@@ -205,3 +207,16 @@ async def test_fleet_with_a_tower_of_the_previous_release_refuses_a_rollout(core
     await asyncio.sleep(5)
     with pytest.raises(RejectedError, match=r"upgrade the nodes that run release 0\.4\.3, such as t7"):
         await core.client.publish_models(build_pair(1), plan=plan)
+
+
+@run_on_regions
+async def test_plan_is_not_sent_to_a_core_that_would_ignore_it(core):
+    await core.get_leader_id()
+    status = await core.client.get_status()
+    old_status = replace(status, release=replace(status.release, fleet_format=1))
+    with (
+        mock.patch.object(core.client.transport, "call_method", return_value=old_status) as call_method,
+        pytest.raises(InputError, match="need an upgraded fleet"),
+    ):
+        await core.client.publish_models(build_pair(1), plan=HELD_IN_WEST)
+    assert {call.args[1] for call in call_method.call_args_list} == {GET_STATUS}

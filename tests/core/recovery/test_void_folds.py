@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from tests.core.recovery.support import (
+    commit_unconfirmed,
+    copy_disks,
     destroy_machines,
     disconnect_machines,
     exclude_hub,
@@ -17,7 +19,7 @@ from tests.core.recovery.support import (
     restore_disks,
     upload_delta,
 )
-from tests.core.support import MACHINE_IDS, build_delta, wait_until
+from tests.core.support import MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
 
 THIRD_MACHINE_IDS = ("m6", "m7", "m8")
@@ -76,3 +78,23 @@ async def test_running_core_keeps_its_pending_fold_when_its_only_hub_is_destroye
 
     assert await find_generation(core, delta) == 2
     assert 2 in core.get_snapshot().state.branch_tips
+
+
+@run_on_core(core_ids=("east",), retained_generations=2)
+async def test_deltas_of_a_void_fold_keep_the_base_of_their_replaced_lineage(core):
+    await core.client.publish_models(build_pair(1), skip_validation=True, skip_canary=True)
+    await core.client.roll_back(1)
+    await core.submit_batch(batch := build_batch(delta := build_delta(0, lineage=2)))
+    core.triggers["commit_started"] = lambda node: disconnect_machines(core, MACHINE_IDS)
+    await core.wait_for_commit(5)
+    await commit_unconfirmed(core.client.roll_back(3))
+    assert core.get_snapshot().state.release.pending_folds == (4,)
+
+    restore_disks(core, copy_disks(core))
+    await asyncio.sleep(5)
+    await exclude_hub(core, "hub")
+
+    assert not list_folds(core, delta)
+    disconnect_machines(core, ())
+    await core.submit_batch(batch)
+    await wait_until(lambda: list_folds(core, delta), interval_s=1)

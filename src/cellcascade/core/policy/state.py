@@ -168,8 +168,13 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         is_new = self.min_generation <= generation <= self.release.head
         return is_new or generation in self.recovered or generation in self.retained
 
-    def add_generation(self, manifest: Manifest, record: ReleaseRecord, settings: ReleaseSettings) -> "CoreState":
-        """Make `manifest` the head without releasing it. This ends the trial of an unreleased generation."""
+    def add_generation(
+        self, manifest: Manifest, record: ReleaseRecord, settings: ReleaseSettings, fold_bases: Iterable[int]
+    ) -> "CoreState":
+        """Make `manifest` the head without releasing it. This ends the trial of an unreleased generation.
+
+        `fold_bases` stay retained, because a recovery can void the pending folds, whose deltas then need a base again.
+        """
         number, release, state = manifest.number, self.release, self
         assert number == self.next_generation, f"generation {number} is not the next one, {self.next_generation}"
         if (replaced := release.staged or release.canary) and self.get_verdict(replaced) == "in_trial":
@@ -198,6 +203,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             *unvalidated.values(),
             *release.pinned,
             *release.pending_folds,
+            *fold_bases,
             *(self.recovered if number <= self.recovered_until else ()),
         }
         inactive = {*required, *self.inactive_validations[-RELEASED_INACTIVE_COUNT:]}

@@ -356,7 +356,9 @@ class Replica:
         else:
             base = base.retain_branch(number)
         state = replace(base.state, lineage_heads=base.state.lineage_heads or base.find_lineage_heads())
-        state = successor.release_generation(state.add_generation(manifest, record, fleet.release))
+        state = successor.release_generation(
+            state.add_generation(manifest, record, fleet.release, base.list_fold_bases())
+        )
         if successor.request_id is not None:
             state = state.add_request(successor.request_id)
         state = replace(state, samples=None if successor.samples is None else compute_blob_ref(successor.samples))

@@ -90,6 +90,12 @@ class Snapshot:
         release = self.state.release
         return sorted({release.head, *release.list_required_generations(), *self.find_lineage_heads().values()} - {0})
 
+    def list_fold_bases(self) -> list[int]:
+        """Return the newest final generation of each lineage that has a pending fold."""
+        pending = self.state.release.pending_folds
+        newest = {self.manifests[number].lineage: number for number in self.state.retained if number not in pending}
+        return [newest[lineage] for number in pending if (lineage := self.manifests[number].lineage) in newest]
+
     def find_lineage_heads(self) -> dict[int, int]:
         """Return the head of each lineage that has retained weights. A state of version 1 names none."""
         retained = self.state.retained

@@ -135,12 +135,16 @@ def apply_load(socket_path: Path, is_http: bool, rate: float, duration_s: float)
     }
 
 
-async def publish_pair(directory: Path, is_dense: bool) -> None:
+def create_pair(is_dense: bool) -> ModelPair:
     heads = tuple(Head(kind, int(ROWS.labels[ROWS.decision_types == kind].max()) + 1) for kind in DecisionType)
     pair = train_model_pair(ROWS, heads, 16, step_count=500, seed=0)
     if is_dense:
         tower = select_int8_runtime(create_dense_model(pair.tower, 576, ROWS.features, 0), ROWS.features)[0]
         pair = ModelPair(tower, pair.hub, calibrate_gates(tower, pair.hub, ROWS, 0.05))
+    return pair
+
+
+async def publish_pair(directory: Path, pair: ModelPair) -> None:
     credentials = load_credentials(directory / "credentials/operator")
     async with connect_core(load_fleet(directory / "fleet.toml"), credentials, 60) as client:
         await client.publish_models(pair, skip_validation=True, skip_canary=True)
@@ -158,13 +162,18 @@ def restart_tower(fleet: LocalFleet, method: str, restart_delay_s: float) -> Non
         assert process.wait(60) == 0
 
 
-def measure_restarts(fleet: LocalFleet, options: argparse.Namespace) -> None:
+def start_fleet(fleet: LocalFleet, pair: ModelPair) -> None:
+    """Start all nodes except the tower, and publish `pair`."""
     fleet.initialize(["core"], {"hub": ["tower"]}, {"links": {"tower_budget_mbps": 100}})
     with fleet.edit_fleet_file() as document:
         document["towers"][0].update(http_host=HTTP_ADDRESS[0], http_port=HTTP_ADDRESS[1])
     fleet.run_command("fleet", "split")
     fleet.start_nodes("core", "hub")
-    asyncio.run(publish_pair(fleet.directory, options.dense))
+    asyncio.run(publish_pair(fleet.directory, pair))
+
+
+def measure_restarts(fleet: LocalFleet, options: argparse.Namespace) -> None:
+    start_fleet(fleet, create_pair(options.dense))
     cgroup = create_run_cgroup()
     cgroup.set_quota(1)
     for name in ("cpu.max.burst", "cpu.cfs_burst_us"):  # systemd sets no burst.

@@ -77,7 +77,7 @@ def test_tower_cores_for_requests_of_16_rows_match_the_calibration_run(tolerance
 
 
 def test_shorter_tick_of_a_lossy_link_needs_more_tower_cores():
-    fleets = (build_uniform_fleet(1, round_trip_ms=24, loss=loss) for loss in (0, 0.01))
+    fleets = (build_uniform_fleet(1, round_trip_ms=30, loss=loss) for loss in (0, 0.01))
     lossless, lossy = (plan_fleet(fleet, (SMALL_MODEL, SMALL_MODEL)) for fleet in fleets)
     assert lossy.tower_cpu_cores > 1.1 * lossless.tower_cpu_cores
 

@@ -9,7 +9,7 @@ from itertools import compress
 from typing import NamedTuple
 
 from cellcascade.config.fleet import Tower
-from cellcascade.link.datagram.schedule import MAX_TICK_S, PathState, plan_schedule
+from cellcascade.link.datagram.schedule import PathState, compute_poll_interval_s, plan_schedule
 from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost
 from cellcascade.protocol.labelling import FALLBACK_AGE_NS
 
@@ -17,7 +17,6 @@ _TRANSMISSION_S = 0.002
 """A short request and its response on a 2 Mbps link."""
 _TOWER_DELAY_S = 0.004
 """What a batch's oldest row loses beyond one tick: the tower's steps, the other rows' bytes and a return margin."""
-_SLOW_MODEL_TICK_S = 0.004
 _MAX_LOAD_WITH_BACKUPS = 0.7
 _POLL_SLACK_SHARE, _MIN_POLL_INTERVAL_S = 0.12, 0.001
 _MIN_RETRY_SLACK_RATIO = 2
@@ -76,7 +75,7 @@ def sum_demand(towers: Sequence[Tower], escalation_share: float, hub_cost: Model
 def predict_tower_cores(tower: Tower, cost: ModelCost, escalation_share: float) -> float:
     """Return the mean at the tower's peak rate, without training. Above 1, the tower cannot keep up."""
     rate, call_s = tower.peak_decisions_per_s, _COLD_CALL_FACTOR * cost.fixed_s
-    tick_s = min(_compute_tick_s(tower), max(MAX_TICK_S - call_s, _SLOW_MODEL_TICK_S))
+    tick_s = compute_poll_interval_s(_compute_tick_s(tower), call_s)
     row_cores = rate * (cost.row_s + _TOWER_STEP_COST.row_s + escalation_share * _TOWER_BATCH_COST.row_s)
     fixed_cores = _compute_step_rate(tower, 1, tick_s) * (call_s + _TOWER_STEP_COST.fixed_s)
     fixed_cores += _compute_step_rate(tower, escalation_share, tick_s) * _TOWER_BATCH_COST.fixed_s

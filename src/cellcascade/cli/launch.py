@@ -41,8 +41,6 @@ def prepare_daemon(role_name: str, description: str, arguments: list[str]) -> tu
 
 
 def _prepare_tower(options: argparse.Namespace) -> Launch:
-    # aiohttp's import would spend 0.1 s on loading the public certificate authorities, which a tower never trusts.
-    os.environ["SSL_CERT_FILE"] = os.devnull
     if not (options.take_over or options.detach):
         return Launch(stored_sockets=take_stored_socket())
     report_success = detach_process() if options.detach else None

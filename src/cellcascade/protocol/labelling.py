@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from itertools import repeat
 from typing import Any, TypeVar
 
 from cellcascade.protocol.client import (
@@ -21,7 +22,6 @@ _RETURN_MARGIN_NS = 500_000
 _CONVERSION_NS_PER_ROW = 5_000
 MAX_LOCAL_AGE_NS = LOCAL_DEADLINE_NS - _RETURN_MARGIN_NS
 _MAX_ESCALATED_AGE_NS = ESCALATED_DEADLINE_NS - _RETURN_MARGIN_NS
-_MAX_AGES_NS = (MAX_LOCAL_AGE_NS, _MAX_ESCALATED_AGE_NS)
 _SOURCE_OFFSET, _FLAGS_OFFSET, _HEADER_BYTES = 17, 22, 24
 _LATE_LOCAL_LABEL = bytes([Source.LOCAL_FALLBACK, FallbackReason.LOCAL_DEADLINE])
 _PROVISIONAL = DecisionFlag.PROVISIONAL.value
@@ -31,9 +31,11 @@ ResultT = TypeVar("ResultT")
 
 def split_records(width: int, payload: bytes) -> list[tuple[int, bool, bytes]]:
     """Return the request ID, whether it is provisional, and the bytes of each record of a DECISIONS frame."""
-    size_bytes = get_decision_struct(width).size
-    records = [payload[offset : offset + size_bytes] for offset in range(0, len(payload), size_bytes)]
-    return [(int.from_bytes(item[:8], "little"), item[_FLAGS_OFFSET] & _PROVISIONAL > 0, item) for item in records]
+    size_bytes, items = _HEADER_BYTES + 4 * width, []
+    for offset in range(0, len(payload), size_bytes):
+        record = payload[offset : offset + size_bytes]
+        items.append((int.from_bytes(record[:8], "little"), record[_FLAGS_OFFSET] & _PROVISIONAL > 0, record))
+    return items
 
 
 def unpack_record(record: bytes) -> tuple[Any, ...]:
@@ -81,7 +83,7 @@ class PendingCall:
 
     def list_local_records(self) -> list[bytes]:
         """Return the record with the tower model's answer of each row."""
-        return [self._provisional_records.get(key) or self._records[key] for key in self.request_ids]
+        return list(map((self._records | self._provisional_records).__getitem__, self.request_ids))
 
     def build_result(
         self,
@@ -93,13 +95,15 @@ class PendingCall:
 
         `send` receives the result directly after the last clock reading.
         """
-        pairs = [(self._records[key], self._provisional_records.get(key)) for key in self.request_ids]
-        now_ns = get_time_ns()
+        records, now_ns = list(map(self._records.__getitem__, self.request_ids)), get_time_ns()
         while True:
-            age_ns = now_ns - self._issued_ns
-            result = convert([label_record(*pair, age_ns) for pair in pairs])
-            max_age_ns = min([limit for limit in _MAX_AGES_NS if limit >= age_ns], default=math.inf)
-            expiry_ns = self._issued_ns + max_age_ns
+            if (age_ns := now_ns - self._issued_ns) <= MAX_LOCAL_AGE_NS:
+                result = convert(records)
+                expiry_ns: float = self._issued_ns + MAX_LOCAL_AGE_NS
+            else:
+                provisional_records = map(self._provisional_records.get, self.request_ids)
+                result = convert(list(map(label_record, records, provisional_records, repeat(age_ns))))
+                expiry_ns = self._issued_ns + _MAX_ESCALATED_AGE_NS if age_ns <= _MAX_ESCALATED_AGE_NS else math.inf
             if (now_ns := get_time_ns()) <= expiry_ns:
                 if send:
                     send(result)

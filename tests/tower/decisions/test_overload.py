@@ -127,6 +127,15 @@ def test_fast_model_answers_every_row_of_one_large_request():
     assert rows["latency_ms"].max() > 100 and not rows["is_shed"].any()
 
 
+def test_fast_model_sheds_in_few_calls_of_the_fallback_model_and_never_idles():
+    tower, row_counts = SimulatedTower(has_fallback=True, call_ns=50_000, row_ns=10_000), []
+    fallback = tower._decider.active.fallback
+    answer_rows = fallback.answer_rows
+    fallback.answer_rows = lambda types, features: row_counts.append(len(types)) or answer_rows(types, features)
+    rows = tower.serve_requests(draw_requests(200_000, 1, 1.3, row_count=10))
+    assert np.median(row_counts) > 400 and (~rows["is_shed"]).sum() > 0.3 * 128 / 0.00133
+
+
 def test_queue_is_sized_by_wall_time_when_a_quota_suspends_every_third_call():
     def suspend_tower():
         tower.now_ns += 12_000_000 * next(is_suspended)

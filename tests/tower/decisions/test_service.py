@@ -314,6 +314,7 @@ async def test_in_process_requests_keep_row_order_and_are_bounded(tower):
 
 async def test_successor_forwards_the_answer_to_an_escalation_in_flight(tower, client):
     successor = type(tower)(tower.socket_path.with_name("next.sock"))
+    successor.now_ns = tower.now_ns
     await successor.start_service()
     for process in (tower, successor):
         await process.activate_generation(1, threshold=2)
@@ -329,7 +330,6 @@ async def test_successor_forwards_the_answer_to_an_escalation_in_flight(tower, c
             successor.service.listener.adopt_connection(adopted, state)
 
     await tower.service.listener.release_connections(send_state, lambda: True)
-    successor.now_ns = tower.now_ns
     assert (await client.request_decision(0, FEATURES[1])).source is Source.ESCALATED and not request.done()
     tower.link.deliver_response(response)
     assert (await request).probabilities == pytest.approx(

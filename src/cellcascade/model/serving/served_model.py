@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from cellcascade.model.client_schema import is_complete_row, map_class_names
 from cellcascade.model.format.row_encoding import RowCodec
 from cellcascade.model.format.rows import MAX_FEATURE_MAGNITUDE, has_bounded_norm
 from cellcascade.model.onnx.session import OnnxRuntime
@@ -35,6 +36,9 @@ class ServedModel:
         self.gates = gates
         self.class_counts = {int(head.decision_type): head.class_count for head in self.heads}
         self.schema = model.resolve_schema(feature_count)
+        self.class_names = map_class_names(self.schema)
+        self.flat_shape = (feature_count,) if is_complete_row(self.schema, (feature_count,)) else None
+        """Unnamed float32 rows of this shape need no conversion."""
         self.row_codec = RowCodec(gates, feature_count)
         self.gate = ConfidenceGate(self.heads, gates, self.schema)
         self.fallback = FallbackModel(self.heads, (), self.schema)

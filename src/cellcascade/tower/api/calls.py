@@ -1,17 +1,20 @@
 """The calls of clients inside the tower's process, such as the HTTP API."""
 
 import asyncio
-import math
 from collections import defaultdict
 from collections.abc import Callable
+from itertools import repeat
+
+import numpy as np
 
 from cellcascade.model.spec import Floats
-from cellcascade.protocol.client import DELIVERY_MARGIN_NS, get_request_struct
+from cellcascade.protocol.client import DELIVERY_MARGIN_NS
 from cellcascade.protocol.labelling import PendingCall, ResultT, get_fallback_reason, label_record, split_records
 from cellcascade.protocol.request_ids import allocate_request_ids
 from cellcascade.tower.api.http_admission import HttpAdmission
 from cellcascade.tower.decisions.decider import Decider
 from cellcascade.tower.decisions.history import DecisionHistory
+from cellcascade.tower.decisions.request_queue import Request
 
 
 class Call(PendingCall):
@@ -23,14 +26,15 @@ class Call(PendingCall):
         self._calls = calls
 
     def store_records(self, width: int, payload: bytes) -> None:
-        age_ns, previous_count = self._calls.get_time_ns() - self._issued_ns, len(self.counted_records)
+        age_ns, counted_records = self._calls.get_time_ns() - self._issued_ns, self.counted_records
+        was_unanswered = len(counted_records) < (row_count := len(self.request_ids))
         for request_id, is_provisional, record in split_records(width, payload):
-            self.counted_records[request_id] = record
+            counted_records[request_id] = record
             # Unlike a native client, this caller need not label again, so it gets the larger margin.
             self.add_record(request_id, is_provisional, label_record(record, None, age_ns + DELIVERY_MARGIN_NS))
-        if previous_count < len(self.counted_records) == len(self.request_ids):
-            self._calls.admission.record_answer(len(self.request_ids), age_ns)
-        if self.return_at_ns == -math.inf:
+        if was_unanswered and len(counted_records) == row_count:
+            self._calls.admission.record_answer(row_count, age_ns)
+        if self._final_count == row_count:
             self._calls.finish_call(self)
 
 
@@ -56,12 +60,10 @@ class Calls:
     ) -> None:
         """Queue at least one row. `on_finished` runs after the step that gives the last row its final record."""
         (row_count, width), now_ns = features.shape, self.get_time_ns()
-        call, pack, requests = Call(self, row_count, issued_ns, on_finished), get_request_struct(width).pack, []
-        data, row_bytes = features.tobytes(), 4 * width
-        for index, request_id in enumerate(call.request_ids):
-            row = data[index * row_bytes : (index + 1) * row_bytes]
-            requests.append(pack(request_id, issued_ns, decision_types[index], row))
-        self._decider.queue_requests(width, b"".join(requests), call.store_records, (now_ns, now_ns))
+        call = Call(self, row_count, issued_ns, on_finished)
+        rows = [features.tobytes()] if row_count == 1 else map(np.ndarray.tobytes, features)
+        requests: list[Request] = list(zip(call.request_ids, repeat(issued_ns), decision_types, rows, strict=False))
+        self._decider.queue_rows(width, requests, call.store_records, (now_ns, now_ns))
         self._request_step()
 
     def finish_call(self, call: Call) -> None:
@@ -76,10 +78,11 @@ class Calls:
         send: Callable[[ResultT], None] | None = None,
     ) -> ResultT:
         """Return `encode` of the local and the final records. The labels are true after encoding."""
-        local_records, sent_records = call.list_local_records(), list[bytes]()
+        local_records = sent_records = call.list_local_records()
 
         def encode_records(records: list[bytes]) -> ResultT:
-            sent_records[:] = records
+            nonlocal sent_records
+            sent_records = records
             return encode(local_records, records)
 
         result = call.build_result(encode_records, self.get_time_ns, send)

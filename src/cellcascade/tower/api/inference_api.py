@@ -10,10 +10,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
-from cellcascade.model.client_schema import FLAT_ROW_NAME, ClientSchema, Inputs
+from cellcascade.model.client_schema import FLAT_ROW_NAME, ClientSchema, count_rows
 from cellcascade.model.schema import IMPLICIT_INPUT_NAME, Schema
 from cellcascade.model.serving.served_model import ServedModel
-from cellcascade.model.spec import DecisionType
+from cellcascade.model.spec import DecisionType, Floats
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import DELIVERY_MARGIN_NS, DecisionFlag, ErrorCode, FallbackReason, Source
 from cellcascade.protocol.labelling import unpack_record
@@ -25,7 +25,7 @@ from cellcascade.tower.api.inference_metadata import (
     describe_configuration,
     describe_model,
 )
-from cellcascade.tower.api.inference_tensors import InferenceRequest, decode_request, encode_response
+from cellcascade.tower.api.inference_tensors import DTYPES, InferenceRequest, decode_request, encode_response
 from cellcascade.tower.api.peer_access import PeerLookupError, is_peer_permitted
 from cellcascade.tower.api.service import DecisionService
 
@@ -33,7 +33,6 @@ DECISION_TYPES = {decision_type.label: decision_type for decision_type in Decisi
 SOURCE_NAMES = {source.value: source.name.lower() for source in Source}
 REASON_NAMES = {reason.value: reason.name.lower() if reason else "" for reason in FallbackReason}
 _REDUCED_PRECISION, _FALLBACK_MODEL = DecisionFlag.REDUCED_PRECISION.value, DecisionFlag.FALLBACK_MODEL.value
-_STRICT_SCHEMA, _TOLERANT_SCHEMA = ClientSchema(), ClientSchema(ignore_unknown=True)
 _REFUSAL = build_json_response(
     {"error": "overloaded: the tower gets more HTTP requests than it can decode; send several rows per request"},
     HTTPStatus.SERVICE_UNAVAILABLE,
@@ -92,21 +91,12 @@ class InferenceApi:
             return _REFUSAL
         body = self._get_body(request, ErrorCode.WRONG_FEATURE_COUNT)
         model, decision_type = self._find_model(request)
-        inputs: Inputs = {}
-        try:
-            header, inputs = _decode_inputs(request, body, model)
-            features = (_TOLERANT_SCHEMA if header.ignore_unknown else _STRICT_SCHEMA).assemble_rows(
-                model.schema, inputs
-            )
-        except InputError:
-            row_counts = {len(array) for array in inputs.values()}
-            self._service.count_errors(ErrorCode.WRONG_FEATURE_COUNT, row_counts.pop() if len(row_counts) == 1 else 1)
-            raise
+        header, features = self._decode_rows(request, body, model)
 
         def encode_decisions(local_records: list[bytes], records: list[bytes]) -> bytes:
-            output = model.schema.get_output(request.parameters["name"])
-            tensors = self._list_outputs(local_records, records, output.class_names)
-            return request.encode_message(*encode_response(header, output.name, model.generation, tensors))
+            tensors = self._list_outputs(local_records, records, model.class_names[decision_type])
+            name = request.parameters["name"]
+            return request.encode_message(*encode_response(header, name, model.generation, tensors))
 
         def send_decisions(call: Call) -> None:
             try:
@@ -119,12 +109,27 @@ class InferenceApi:
         calls.start_call([decision_type] * len(features), features, issued_ns, send_decisions)
         return None
 
+    def _decode_rows(self, request: Request, body: bytes, model: ServedModel) -> tuple[InferenceRequest, Floats]:
+        row_count, schema = 1, model.schema
+        try:
+            header, inputs = decode_request(request.head.headers, body)
+            rows = inputs.get(IMPLICIT_INPUT_NAME) if len(inputs) == 1 else None
+            if rows is not None and rows.shape[1:] == model.flat_shape and rows.dtype == DTYPES["FP32"]:
+                return header, rows
+            _name_inputs(header, inputs, schema)
+            row_count = count_rows(inputs)
+            return header, ClientSchema(ignore_unknown=header.ignore_unknown).assemble_rows(schema, inputs)
+        except InputError:
+            self._service.count_errors(ErrorCode.WRONG_FEATURE_COUNT, row_count)
+            raise
+
     async def _add_outcomes(self, request: Request) -> Response:
         body = self._get_body(request, ErrorCode.INVALID_OUTCOME)
         await self._check_outcome_access(request)
         model, decision_type = self._find_model(request)
         try:
-            header, inputs = _decode_inputs(request, body, model)
+            header, inputs = decode_request(request.head.headers, body)
+            _name_inputs(header, inputs, model.schema)
             if "labels" not in inputs:
                 raise InputError("input 'labels' is missing")
             labels, class_names = inputs.pop("labels").ravel(), np.empty(0)
@@ -181,29 +186,24 @@ class InferenceApi:
         self, local_records: list[bytes], records: list[bytes], class_names: tuple[str, ...]
     ) -> list[Sequence[Any]]:
         """Return the flat values of each output, in the order of `list_outputs`."""
-        rows, stop = list(map(unpack_record, records)), 9 + len(class_names)
-        request_ids, _, confidences, errors, sources, reasons, actions, _, flags, *_ = zip(*rows, strict=False)
-        if any(errors):
-            self._raise_row_error(errors)
-        probabilities = [value for row in rows for value in row[9:stop]]
-        local_outputs: list[Sequence[Any]] = [actions, probabilities]
-        if local_records != records:
-            rows = list(map(unpack_record, local_records))
-            local_outputs = [[row[6] for row in rows], [value for row in rows for value in row[9:stop]]]
-        return [
-            actions,
-            probabilities,
-            confidences,
-            [SOURCE_NAMES[source] for source in sources],
-            [REASON_NAMES[reason] for reason in reasons],
-            [class_names[action] for action in actions],
-            [value & _REDUCED_PRECISION > 0 for value in flags],
-            *local_outputs,
-            request_ids,
-            [value & _FALLBACK_MODEL > 0 for value in flags],
-        ]
+        rows, stop = [], 9 + len(class_names)
+        probabilities: list[float] = []
+        local_probabilities: list[float] = []
+        for local_record, record in zip(local_records, records, strict=True):
+            request_id, _, confidence, error, source, reason, action, _, flags = (row := unpack_record(record))[:9]
+            if error:
+                self._raise_row_error([unpack_record(item)[3] for item in records])
+            local_row = row if local_record is record else unpack_record(local_record)
+            probabilities += row[9:stop]
+            local_probabilities += local_row[9:stop]
+            names = SOURCE_NAMES[source], REASON_NAMES[reason], class_names[action]
+            is_reduced, is_shed = flags & _REDUCED_PRECISION > 0, flags & _FALLBACK_MODEL > 0
+            rows.append((action, (), confidence, *names, is_reduced, local_row[6], (), request_id, is_shed))
+        outputs: list[Sequence[Any]] = list(zip(*rows, strict=True))
+        outputs[1], outputs[8] = probabilities, local_probabilities
+        return outputs
 
-    def _raise_row_error(self, errors: tuple[int, ...]) -> None:
+    def _raise_row_error(self, errors: list[int]) -> None:
         """Raise the error of the first row that has one. The other rows fail with it, so they count as errors too."""
         for row_index, code in enumerate(errors):
             if code:
@@ -221,7 +221,7 @@ class InferenceApi:
         if DECISION_TYPES.get(name) not in model.class_counts:
             names = ", ".join(head.decision_type.label for head in model.heads)
             message = f"unknown model {name!r}; this tower serves {names}"
-        elif (version := request.parameters.get("version")) not in (None, str(model.generation)):
+        elif (version := request.parameters["version"]) and version != str(model.generation):
             message = f"version {version!r} is not active; this tower runs {model.generation}"
         else:
             return model, DECISION_TYPES[name]
@@ -229,21 +229,17 @@ class InferenceApi:
         raise HttpError(HTTPStatus.NOT_FOUND, message)
 
 
-def _decode_inputs(
-    request: Request, body: bytes, model: ServedModel
-) -> tuple[InferenceRequest, dict[str, NDArray[Any]]]:
-    """A single row of `features` may omit its row axis."""
-    header, inputs = decode_request(request.head.headers, body)
-    if IMPLICIT_INPUT_NAME in inputs and model.schema.inputs[0].shape:
+def _name_inputs(header: InferenceRequest, inputs: dict[str, NDArray[Any]], schema: Schema) -> None:
+    """Update `inputs`. A single row of `features` may omit its row axis, and may hold the values of other inputs."""
+    if IMPLICIT_INPUT_NAME in inputs and schema.inputs[0].shape:
         inputs[IMPLICIT_INPUT_NAME] = np.atleast_2d(inputs[IMPLICIT_INPUT_NAME])
-    if inputs.keys() - {"labels"} == {IMPLICIT_INPUT_NAME} and _spans_inputs(model.schema, inputs[IMPLICIT_INPUT_NAME]):
+    if inputs.keys() - {"labels"} == {IMPLICIT_INPUT_NAME} and _spans_inputs(schema, inputs[IMPLICIT_INPUT_NAME]):
         if header.ignore_unknown:
             raise InputError(
                 f"with ignore_unknown, the surplus values of {IMPLICIT_INPUT_NAME!r} may be unknown ones or those of "
-                f"the other inputs; send each of {list(model.schema.column_slices)[:16]} by name"
+                f"the other inputs; send each of {list(schema.column_slices)[:16]} by name"
             )
         inputs[FLAT_ROW_NAME] = inputs.pop(IMPLICIT_INPUT_NAME)
-    return header, inputs
 
 
 def _spans_inputs(schema: Schema, features: NDArray[Any]) -> bool:

@@ -2,6 +2,7 @@
 
 import math
 import struct
+from array import array
 from collections.abc import Mapping, Sequence
 from functools import cache, lru_cache
 from typing import Annotated, Any
@@ -101,10 +102,12 @@ _REQUEST_DECODER = msgspec.json.Decoder(InferenceRequest)
 
 def decode_request(headers: Mapping[str, str], body: bytes) -> tuple[InferenceRequest, dict[str, NDArray[Any]]]:
     """Return the request object and its tensors by name. Only `labels` may have strings, as an object array."""
-    length_text = headers.get(HEADER_LENGTH_NAME, str(len(body)))
-    if not length_text.isdecimal() or len(length_text) > 9 or (offset := int(length_text)) > len(body):
+    offset, length_text = len(body), headers.get(HEADER_LENGTH_NAME)
+    if length_text is not None and (
+        not length_text.isdecimal() or len(length_text) > 9 or (offset := int(length_text)) > len(body)
+    ):
         raise InputError(f"{HEADER_LENGTH_NAME} must be a number up to the body size ({len(body)})")
-    is_repeatable = offset < min(len(body), _MAX_CACHED_HEADER_BYTES)  # The values follow the JSON object.
+    is_repeatable = len(body) > offset < _MAX_CACHED_HEADER_BYTES  # The values follow the JSON object.
     header = (_decode_cached_header if is_repeatable else _decode_header)(body[:offset])
     arrays = {}
     for tensor in header.inputs:
@@ -167,11 +170,11 @@ def _decode_tensor(tensor: InputTensor, binary_data: bytes | None) -> NDArray[An
         raise InputError(f"input {tensor.name!r} must have exactly one of data and binary_data_size")
     try:
         values = _decode_json_data(tensor) if binary_data is None else _decode_binary_data(tensor, binary_data)
-        if values.shape in (tensor.shape, (math.prod(tensor.shape),)):
+        if values.ndim == 1 or values.shape == tensor.shape:
             return values.reshape(tensor.shape)
     except (msgspec.DecodeError, OverflowError) as error:
         raise InputError(f"invalid data in input {tensor.name!r}: {error}") from error
-    except (ValueError, TypeError):  # Rows of unequal length, or a size that is not a multiple of the element size.
+    except (ValueError, TypeError):  # Rows of unequal length, or a size that does not fit the shape.
         pass
     raise InputError(
         f"the data of input {tensor.name!r} is not a {tensor.datatype} tensor of shape {list(tensor.shape)}"
@@ -182,7 +185,10 @@ def _decode_json_data(tensor: InputTensor) -> NDArray[Any]:
     if tensor.datatype == "BYTES":
         return np.array(msgspec.json.decode(tensor.data, type=list[str]), object)
     if (dtype := DTYPES[tensor.datatype]).kind == "f":
-        return np.array(_get_data_decoder(float, len(tensor.shape)).decode(tensor.data))
+        values = _get_data_decoder(float, len(tensor.shape)).decode(tensor.data)
+        if tensor.datatype == "FP32" and values and isinstance(values[0], float):
+            return np.frombuffer(array("f", values), dtype)  # Unlike NumPy, this does not warn of an overflow.
+        return np.array(values)
     return np.array(_get_data_decoder(int, len(tensor.shape)).decode(tensor.data), dtype)
 
 

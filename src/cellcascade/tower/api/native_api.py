@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from cellcascade.errors import InputError
-from cellcascade.model.client_schema import ClientSchema, encode_announcement, is_complete_row
+from cellcascade.model.client_schema import ClientSchema, encode_announcement
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import LabelledRows
 from cellcascade.protocol.client import (
@@ -94,7 +94,7 @@ class NativeApi:
 
     def _queue_requests(self, connection: ClientConnection, width: int, payload: bytes) -> None:
         model, client_schema, sink = self._service.active, connection.client_schema, connection.write_decisions
-        if model and (client_schema.inputs or not is_complete_row(model.schema, (width,))):
+        if model and (client_schema.inputs or (width,) != model.flat_shape):
             records = np.frombuffer(payload, get_request_dtype(width))
             try:
                 rows = client_schema.assemble_rows(model.schema, client_schema.unpack_inputs(records["features"]))

@@ -71,8 +71,10 @@ class Decider:
         return self.queue.row_count
 
     def queue_requests(self, feature_count: int, payload: bytes, sink: DecisionSink, arrival: Arrival) -> None:
-        model, requests = self.active, list(get_request_struct(feature_count).iter_unpack(payload))
-        if model is None:
+        self.queue_rows(feature_count, list(get_request_struct(feature_count).iter_unpack(payload)), sink, arrival)
+
+    def queue_rows(self, feature_count: int, requests: list[Request], sink: DecisionSink, arrival: Arrival) -> None:
+        if (model := self.active) is None:
             code = ErrorCode.NOT_READY
         elif feature_count != model.feature_count:
             code = ErrorCode.WRONG_FEATURE_COUNT

@@ -22,8 +22,8 @@ AMBIGUOUS = -1
 _MIN_PEAK_DECISIONS_PER_S = 2000
 _PEAK_MARGIN = 2
 """Above this multiple of the tower's peak rate, the window gets shorter, which bounds its memory."""
-_MAX_NEW_BYTES = 1 << 18
-"""Limits the inputs that one pass copies, and so the time for which it occupies the event loop."""
+_MAX_NEW_BYTES, _MAX_NEW_BATCHES = 1 << 16, 32
+"""Limit what one pass copies, and so the time for which it occupies the event loop."""
 _pack_time = struct.Struct("<q").pack
 
 
@@ -82,7 +82,7 @@ class DecisionHistory:
         if self._is_running and records:
             self._new_answers.append((model, records, decision_types, features, self._context.get_unix_time_s()))
             self._new_bytes += len(features)
-            if self._new_bytes > _MAX_NEW_BYTES:
+            if self._new_bytes > _MAX_NEW_BYTES or len(self._new_answers) > _MAX_NEW_BATCHES:
                 self.list_blocks()
 
     def add_final_record(self, row: UncertainRow, record: bytes) -> None:

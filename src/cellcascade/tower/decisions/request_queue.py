@@ -88,7 +88,10 @@ class RequestQueue:
             chunks[-1][3][-1], chunks[-1][2]
         ):
             return []  # One large request. Its client needs longer for a row than this model, so it is late either way.
-        remove_rows = _remove_first_rows if chunks[0][0].fallback.decision_types else self._remove_requests
+        if has_fallback := bool(chunks[0][0].fallback.decision_types):
+            # One call of the fallback model costs as much as 20 rows of a cheap model, so it takes several steps' rows.
+            excess_count += (max_row_count - self._batch_row_limit) // 2 if self._is_model_cheap else 0
+        remove_rows = _remove_first_rows if has_fallback else self._remove_requests
         shed_chunks = [chunk for chunk in remove_rows(chunks, excess_count) if chunk[3]]
         for sink in {chunk[1] for chunk in shed_chunks}:
             callers[sink] = deque(chunk for chunk in callers[sink] if chunk[3])

@@ -11,7 +11,7 @@ from typing import Protocol
 
 from cellcascade.link.datagram.call_scheduler import SEND_AHEAD_S
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
-from cellcascade.link.datagram.schedule import MAX_TICK_S
+from cellcascade.link.datagram.schedule import MAX_TICK_S, compute_poll_interval_s
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.node.context import NodeContext
 from cellcascade.node.timer import TIMER_RESOLUTION_S, Timer
@@ -19,8 +19,8 @@ from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.tower.decisions.decider import Decider
 from cellcascade.tower.escalation.hub_router import HubRouter
 
-_SLOW_MODEL_TICK_S = 0.004
-"""A slow model shortens the tick down to this, because a row waits for the tick and then for the model."""
+_HTTP_WORK_S = 0.001
+"""Decoding and encoding the HTTP requests of a tick counts as a model call of this duration."""
 _READ_TIME_S = 0.006
 """A polled response is read at least this long before its deadline."""
 _QUEUE_TIME_S, _QUEUE_SLACK_SHARE = 0.010, 1 / 4
@@ -53,6 +53,7 @@ class StepLoop:
         self.escalator = HubRouter(context, link.scheduler, account, self._handle_response)
         self.polls: deque[Callable[[], None]] = deque()
         """Each runs once, at the start of the next tick. The caller of `run_step` appends to them."""
+        self._http_poll: Callable[[], None] | None = None
         self._link = link
         self._decider = decider
         self._get_time_ns = get_time_ns
@@ -79,8 +80,9 @@ class StepLoop:
             self._timer.set_time(min(self._batch_s, self._step_s))
 
     def schedule_poll(self, poll: Callable[[], None]) -> None:
-        """Run `poll` at the next tick, for a caller that need not be followed by a step."""
+        """Run the HTTP listener's `poll` at the next tick."""
         self.polls.append(poll)
+        self._http_poll = poll
         if self._tick_s == math.inf:
             self.request_step()
 
@@ -132,7 +134,8 @@ class StepLoop:
     def _must_await_response(self, now_s: float) -> bool:
         """Return whether to postpone a model call, during which the tower cannot read a hub answer that is due."""
         queue = self._decider.queue
-        if (call_end_s := now_s + max(queue.step_times_s)) < self.escalator.get_deadline_s():
+        call_end_s = now_s + (call_time_s := max(queue.step_times_s))
+        if call_time_s < TIMER_RESOLUTION_S or call_end_s < self.escalator.get_deadline_s():
             return False
         self._link.receive_datagrams()
         pause_end_s = queue.step_end_ns / 1e9 + _MAX_PAUSE_SHARE * queue.estimate_step_time_s()
@@ -154,8 +157,9 @@ class StepLoop:
         if not self.polls:
             self._tick_s = math.inf
             return
-        model_interval_s = max(MAX_TICK_S - self._decider.call_time_s, _SLOW_MODEL_TICK_S)
-        interval_s = min(self.escalator.schedule.tick_s, model_interval_s)
+        is_http_only = len(self.polls) == 1 and self.polls[0] is self._http_poll
+        work_s = max(self._decider.call_time_s, _HTTP_WORK_S if is_http_only else 0.0)
+        interval_s = compute_poll_interval_s(self.escalator.schedule.tick_s, work_s)
         is_on_time = abs(start_s - self._tick_s) < interval_s / 2
         self._tick_s = (self._tick_s if is_on_time else start_s) + interval_s
 

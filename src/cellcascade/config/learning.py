@@ -28,6 +28,8 @@ class LearningSettings(Section, frozen=True):
     """Trainer plug-in for imported tower models, as `module:function`. The default trains dense layers."""
     hub_trainer: TrainerName | None = None
     """Trainer plug-in with which the core trains imported hub models."""
+    max_hub_training_s: Positive | None = None
+    """Time for which the core may train the hub model in each round. The default is an eighth of `delta_period_s`."""
     training_cpu_share: Annotated[float, msgspec.Meta(ge=0.001, le=1)] = 0.1
     """Share of one core that a tower uses while it trains."""
     sample_rows: Annotated[int, msgspec.Meta(ge=0, le=4096)] = 32

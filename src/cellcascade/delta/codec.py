@@ -96,6 +96,13 @@ def encode_coefficients(parameter_count: int, chunks: Iterable[Floats]) -> bytes
     return b"".join([_HEADER.pack(_FORMAT_VERSION, parameter_count), *magnitudes, *signs])
 
 
+def scale_update(data: bytes, factor: float) -> bytes:
+    """Return the encoded update `data` times the positive `factor`."""
+    count = read_parameter_count(data)
+    magnitudes = _round_to_bfloat16(parse_update(data, count).magnitudes * np.float32(factor)).tobytes()
+    return b"".join([data[: _HEADER.size], magnitudes, memoryview(data)[_HEADER.size + len(magnitudes) :]])
+
+
 def read_parameter_count(data: bytes) -> int:
     """Return the parameter count of an update that `parse_update` has accepted."""
     return int(_HEADER.unpack_from(data)[1])

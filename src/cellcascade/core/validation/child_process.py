@@ -17,8 +17,10 @@ from pathlib import Path
 from typing import Any, BinaryIO, TypeVar, cast
 
 from cellcascade.errors import InputError
+from cellcascade.model import batch_process
 from cellcascade.model.format.tensors import assemble_model
 from cellcascade.model.spec import Model, ModelSpec
+from cellcascade.node.limits import count_cores
 from cellcascade.node.memory_file import create_memory_file
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
@@ -27,6 +29,7 @@ from cellcascade.storage.file_disk import FileDisk
 ResultT = TypeVar("ResultT")
 
 _MAX_CRASH_COUNT = 2
+_MAX_THREAD_COUNT = 16
 _KILL_RETRY_DELAYS_S = (1.0, 2.0, 4.0, 8.0)
 """SIGKILL usually means that the machine is short of memory, which other processes may have caused."""
 
@@ -93,5 +96,7 @@ def _serve_request(file: BinaryIO) -> None:
 
 
 if __name__ == "__main__":
+    # The site's event loop and etcd keep one core.
+    batch_process.current = batch_process.BatchProcess(min(max(int(count_cores()) - 1, 1), _MAX_THREAD_COUNT))
     with open(0, "r+b", buffering=0) as standard_input:
         _serve_request(standard_input)

@@ -12,8 +12,9 @@ import onnxruntime
 from numpy.typing import NDArray
 from onnx import helper, inliner, numpy_helper
 
+from cellcascade.model import batch_process
 from cellcascade.model.onnx.example_row import read_example_row
-from cellcascade.model.onnx.graph import FEATURES_NAME
+from cellcascade.model.onnx.graph import FEATURES_NAME, is_dense_layer
 from cellcascade.model.onnx.guards import add_value_checks, guard_integer_division
 from cellcascade.model.spec import Floats, ModelSpec
 
@@ -31,7 +32,7 @@ class OnnxSession:
     """A session of a graph and its tensors on the CPU. Several threads may use it at once.
 
     ONNX Runtime copies and repacks constants, which makes small batches several times faster. Embedding tables gain
-    nothing from that, so they are inputs, which it reads in place.
+    nothing from that, so they are inputs, which it reads in place. So are the large matrices in a batch process.
     """
 
     def __init__(
@@ -46,6 +47,8 @@ class OnnxSession:
         self._tables = {}
         constants = {}  # Passed beside the graph, because serializing them would hold the GIL.
         table_names = list_table_names(graph)
+        if (process := batch_process.current) and (matrix_names := _list_large_matrices(graph, tensors)):
+            table_names, thread_count = table_names | matrix_names, process.thread_count
         for name, array in tensors.items():
             data_type = helper.np_dtype_to_tensor_dtype(array.dtype)
             if array.nbytes <= _MAX_INLINE_BYTES:
@@ -81,6 +84,11 @@ class OnnxSession:
 
 def list_table_names(graph: onnx.ModelProto) -> set[str]:
     return {node.input[0] for node in graph.graph.node if node.op_type == "Gather"}
+
+
+def _list_large_matrices(graph: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]]) -> set[str]:
+    names = {node.input[1] for node in graph.graph.node if is_dense_layer(node, tensors)}
+    return names if sum(tensors[name].size for name in names) >= batch_process.MIN_SHARED_WEIGHT_COUNT else set()
 
 
 def _create_session(graph: onnx.ModelProto, options: Any) -> Any:

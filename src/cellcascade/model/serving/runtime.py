@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from cellcascade.background.shared_memory import share_arrays
 from cellcascade.errors import InputError
+from cellcascade.model import batch_process
 from cellcascade.model.format.tensors import replace_spec
 from cellcascade.model.litert.conversion import convert_graph
 from cellcascade.model.litert.marker import is_served_by_litert
@@ -48,6 +49,13 @@ DEFAULT_OPTIONS = RuntimeOptions()
 
 def load_runtime(model: Model, for_hub: bool = False, options: RuntimeOptions = DEFAULT_OPTIONS) -> Runtime:
     """Return the runtime with which a tower, or a hub if `for_hub` is set, serves `model`."""
+    if (process := batch_process.current) and needs_quantization(model):  # Other runtimes cost little there.
+        options = options._replace(thread_count=process.thread_count)
+        return process.reuse_runtime((model.spec, for_hub), lambda: _create_runtime(model, for_hub, options))
+    return _create_runtime(model, for_hub, options)
+
+
+def _create_runtime(model: Model, for_hub: bool, options: RuntimeOptions) -> Runtime:
     if model.spec.device == "gpu" and options.gpu_device:
         return _load_gpu_runtime(model, options.gpu_device)
     if model.spec.kind == "onnx" and model.graph is None:  # Only `quantize_model` returns such a model.

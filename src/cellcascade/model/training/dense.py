@@ -1,23 +1,27 @@
 """Products and gradient steps of dense layers, in slices between which other jobs can run."""
 
-from collections.abc import Generator, Iterator
+import math
+from collections.abc import Callable, Generator, Iterator
 
 import numpy as np
 
+from cellcascade.model import batch_process
 from cellcascade.model.spec import Floats
 
 _MAX_RATE_TIMES_CURVATURE = 4.0  # The stability limit of a softmax layer.
 _MAX_RATE_TIMES_FISHER = 0.25  # Descent diverges at 2, and the contributions of all layers add up.
 _MAX_NORM_TO_MEDIAN = 6
 _SLICE_WEIGHT_COUNT = 1 << 18
+_MAX_SHARED_SLICE_RATIO = 16
 
 
 def multiply_in_slices(values: Floats, weight: Floats) -> Generator[None, None, Floats]:
     product = np.empty((len(values), weight.shape[1]), np.float32)
-    slice_columns = max(1, _SLICE_WEIGHT_COUNT // len(weight))
-    for start in range(0, weight.shape[1], slice_columns):
-        product[:, start : start + slice_columns] = values @ weight[:, start : start + slice_columns]
-        yield
+
+    def multiply_columns(columns: slice) -> None:
+        product[:, columns] = values @ weight[:, columns]
+
+    yield from _run_slices(multiply_columns, weight.shape[1], len(weight))
     return product
 
 
@@ -54,7 +58,21 @@ def update_weight(weight: Floats, inputs: Floats, output_step: Floats) -> Iterat
     """Subtract `inputs.T @ output_step` in place, without a temporary as large as `weight`."""
     if not weight.flags.c_contiguous:
         weight, inputs, output_step = weight.T, output_step, inputs
-    slice_rows = max(1, _SLICE_WEIGHT_COUNT // weight.shape[1])
-    for start in range(0, len(weight), slice_rows):
-        weight[start : start + slice_rows] -= inputs[:, start : start + slice_rows].T @ output_step
-        yield
+
+    def update_rows(rows: slice) -> None:
+        weight[rows] -= inputs[:, rows].T @ output_step
+
+    return _run_slices(update_rows, *weight.shape)
+
+
+def _run_slices(function: Callable[[slice], None], line_count: int, line_length: int) -> Iterator[None]:
+    """Call `function` for slices of a matrix's rows or columns. A batch process shares them among its threads."""
+    slice_length, process = max(1, _SLICE_WEIGHT_COUNT // line_length), batch_process.current
+    if process is None or line_count * line_length < batch_process.MIN_SHARED_WEIGHT_COUNT:
+        return map(function, _list_slices(line_count, slice_length))
+    slice_length = min(math.ceil(line_count / process.thread_count), _MAX_SHARED_SLICE_RATIO * slice_length)
+    return process.executor.map(function, _list_slices(line_count, slice_length))
+
+
+def _list_slices(count: int, slice_length: int) -> list[slice]:
+    return [slice(start, start + slice_length) for start in range(0, count, slice_length)]

@@ -1,0 +1,98 @@
+"""Trains the hub model on the core's recent rows (journal/hub-model-training.md)."""
+
+import math
+import time
+from collections.abc import Iterable, Iterator, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellcascade.background.jobs import run_to_completion
+from cellcascade.config.learning import LearningSettings
+from cellcascade.core.validation.model_cost import count_dense_weights
+from cellcascade.core.validation.recent_rows import WeightedRows
+from cellcascade.delta.codec import encode_update
+from cellcascade.model.format.rows import select_rows
+from cellcascade.model.format.tensors import get_trainable_vector
+from cellcascade.model.onnx.graph import parse_graph
+from cellcascade.model.spec import LabelledRows, Model, ModelPair
+from cellcascade.model.training.anchors import Anchor, add_anchor_rows, compute_type_weights
+from cellcascade.model.training.class_weights import compute_row_weights
+from cellcascade.model.training.row_filter import mark_trainable_rows
+from cellcascade.model.training.update import compute_update, select_trainer
+
+_WEIGHT_DECAY = 1e-3
+_DRAWS_PER_NEW_ROW = 32
+_FULL_RATE_DRAWS_PER_NEW_ROW = 6
+"""More draws lower the learning rate in proportion, so they make the update less noisy rather than larger."""
+_MAX_STEP_COUNT = 1024
+_MIN_STEP_COUNT = 16
+_MIN_STEPS_TIMES_WEIGHTS = 10**8
+"""About one second of training, which the time limit does not cut. A small model's update so depends on no clock."""
+_TIME_LIMIT_PERIOD_SHARE = 1 / 8
+_DENSE_OPERATORS = {"Add", "Gelu", "Gemm", "Identity", "LayerNormalization", "MatMul", "Relu", "Sigmoid", "Tanh"}
+"""A graph of these answers every valid row."""
+
+
+def train_hub_model(
+    pair: ModelPair,
+    training: WeightedRows,
+    new_row_count: int,
+    anchors: Sequence[Anchor],
+    settings: LearningSettings,
+    seed: int,
+) -> bytes:
+    """Return the patch of the hub model at the full step. `training` is ordered newest first.
+
+    The work is proportional to `new_row_count`, which limits how often a row is reused, and ends at the time limit.
+    The ages of the drawn rows are log-uniform, so the model follows drift quickly and still sees old rows.
+    """
+    hub, step_count = pair.hub, 0
+    deadline_s = time.monotonic() + (settings.max_hub_training_s or _TIME_LIMIT_PERIOD_SHARE * settings.delta_period_s)
+    weights = training.weights * compute_row_weights(pair.gates, training.rows, for_hub=True)
+    weights = weights * compute_type_weights(training.rows) / (new_row_count + np.arange(len(training)))
+    shape = (
+        min(math.ceil(_DRAWS_PER_NEW_ROW * new_row_count / settings.batch_rows), _MAX_STEP_COUNT),
+        settings.batch_rows,
+    )
+    draws = np.random.default_rng(seed).choice(len(training), shape, p=weights / weights.sum())
+    min_step_count = max(_MIN_STEPS_TIMES_WEIGHTS // count_dense_weights(hub), _MIN_STEP_COUNT)
+
+    def iterate_batches() -> Iterator[LabelledRows]:
+        nonlocal step_count
+        for indices in _remove_untrainable_rows(hub, training.rows, draws, min_step_count):
+            if step_count >= min_step_count and time.monotonic() > deadline_s:
+                return
+            step_count += 1
+            if len(indices):
+                yield select_rows(training.rows, indices)
+
+    def compute_rate_factor(count: int) -> float:
+        return min(_FULL_RATE_DRAWS_PER_NEW_ROW * new_row_count / (max(count, 1) * settings.batch_rows), 1)
+
+    batches: Iterable[LabelledRows] = iterate_batches()
+    for anchor in anchors:
+        batches = add_anchor_rows(batches, anchor, 1, hub.spec.heads, seed)
+    learning_rate = settings.learning_rate * compute_rate_factor(len(draws))
+    update = run_to_completion(compute_update(hub, select_trainer(hub, settings.hub_trainer), batches, learning_rate))
+    if hub.spec.kind == "mlp":
+        update += math.expm1(-_WEIGHT_DECAY * learning_rate * step_count) * get_trainable_vector(hub)
+    scale = compute_rate_factor(step_count) / compute_rate_factor(len(draws))  # Fewer steps allow a higher rate.
+    update *= scale * settings.clip_norm / max(scale * float(np.linalg.norm(update)), settings.clip_norm)
+    return encode_update(update)
+
+
+def _remove_untrainable_rows(
+    hub: Model, rows: LabelledRows, draws: NDArray[np.int64], group_step_count: int
+) -> Iterator[NDArray[np.int64]]:
+    """Yield the row indices of each step. The check costs a third of a step, so it runs just ahead of the training."""
+    is_dense = hub.graph is not None and _DENSE_OPERATORS.issuperset(
+        node.op_type for node in parse_graph(hub).graph.node
+    )
+    is_checked, is_trainable = np.full(len(rows), is_dense), np.ones(len(rows), bool)
+    for start in range(0, len(draws), group_step_count):
+        group = draws[start : start + group_step_count]
+        if len(unchecked := np.unique(group[~is_checked[group]])):
+            is_trainable[unchecked] = mark_trainable_rows(hub, select_rows(rows, unchecked), for_hub=True)
+            is_checked[unchecked] = True
+        yield from (indices[is_trainable[indices]] for indices in group)

@@ -1,8 +1,11 @@
 """Trains the hub model on the core's recent rows (journal/hub-model-training.md)."""
 
+import functools
 import math
+import threading
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,14 +15,15 @@ from cellcascade.config.learning import LearningSettings
 from cellcascade.core.validation.model_cost import count_dense_weights
 from cellcascade.core.validation.recent_rows import WeightedRows
 from cellcascade.delta.codec import encode_update
+from cellcascade.model import batch_process
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.format.tensors import get_trainable_vector
 from cellcascade.model.onnx.graph import parse_graph
-from cellcascade.model.spec import LabelledRows, Model, ModelPair
+from cellcascade.model.spec import Floats, LabelledRows, Model, ModelPair
 from cellcascade.model.training.anchors import Anchor, add_anchor_rows, compute_type_weights
 from cellcascade.model.training.class_weights import compute_row_weights
 from cellcascade.model.training.row_filter import mark_trainable_rows
-from cellcascade.model.training.update import compute_update, select_trainer
+from cellcascade.model.training.update import Trainer, compute_update, select_trainer
 
 _WEIGHT_DECAY = 1e-3
 _DRAWS_PER_NEW_ROW = 32
@@ -30,6 +34,8 @@ _MIN_STEP_COUNT = 16
 _MIN_STEPS_TIMES_WEIGHTS = 10**8
 """About one second of training, which the time limit does not cut. A small model's update so depends on no clock."""
 _TIME_LIMIT_PERIOD_SHARE = 1 / 8
+_OVERLAPPED_STEP_COUNT = 3
+_MIN_OVERLAPPED_WEIGHT_COUNT = 1 << 23
 _DENSE_OPERATORS = {"Add", "Gelu", "Gemm", "Identity", "LayerNormalization", "MatMul", "Relu", "Sigmoid", "Tanh"}
 """A graph of these answers every valid row."""
 
@@ -74,12 +80,41 @@ def train_hub_model(
     for anchor in anchors:
         batches = add_anchor_rows(batches, anchor, 1, hub.spec.heads, seed)
     learning_rate = settings.learning_rate * compute_rate_factor(len(draws))
-    update = run_to_completion(compute_update(hub, select_trainer(hub, settings.hub_trainer), batches, learning_rate))
+    trainer = select_trainer(hub, settings.hub_trainer)
+    if settings.hub_trainer is None and _can_overlap_steps(hub):
+        trainer = functools.partial(_overlap_steps, trainer)
+    update = run_to_completion(compute_update(hub, trainer, batches, learning_rate))
     if hub.spec.kind == "mlp":
         update += math.expm1(-_WEIGHT_DECAY * learning_rate * step_count) * get_trainable_vector(hub)
     scale = compute_rate_factor(step_count) / compute_rate_factor(len(draws))  # Fewer steps allow a higher rate.
     update *= scale * settings.clip_norm / max(scale * float(np.linalg.norm(update)), settings.clip_norm)
     return encode_update(update)
+
+
+def _can_overlap_steps(hub: Model) -> bool:
+    process = batch_process.current
+    return bool(process and process.thread_count > 1 and count_dense_weights(hub) >= _MIN_OVERLAPPED_WEIGHT_COUNT)
+
+
+def _overlap_steps(
+    trainer: Trainer, model: Model, parameters: dict[str, Floats], batches: Iterable[LabelledRows], learning_rate: float
+) -> Iterator[None]:
+    """A Trainer that runs several steps at once on the same `parameters`, so that a gradient can be two steps old.
+
+    Only the matrix products of a step use all threads, and they would idle during its other nodes.
+    """
+    iterator, lock = iter(batches), threading.Lock()
+
+    def take_batch() -> LabelledRows | None:
+        with lock:
+            return next(iterator, None)
+
+    def run_steps(_: int) -> None:
+        for _step in trainer(model, parameters, iter(take_batch, None), learning_rate):
+            pass
+
+    with ThreadPoolExecutor(_OVERLAPPED_STEP_COUNT) as executor:
+        yield from executor.map(run_steps, range(_OVERLAPPED_STEP_COUNT))
 
 
 def _remove_untrainable_rows(

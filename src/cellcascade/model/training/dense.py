@@ -12,7 +12,7 @@ _MAX_RATE_TIMES_CURVATURE = 4.0  # The stability limit of a softmax layer.
 _MAX_RATE_TIMES_FISHER = 0.25  # Descent diverges at 2, and the contributions of all layers add up.
 _MAX_NORM_TO_MEDIAN = 6
 _SLICE_WEIGHT_COUNT = 1 << 18
-_MAX_SHARED_SLICE_RATIO = 16
+_MAX_SHARED_SLICE_RATIO = 4
 
 
 def multiply_in_slices(values: Floats, weight: Floats) -> Generator[None, None, Floats]:

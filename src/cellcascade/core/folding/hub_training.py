@@ -47,11 +47,12 @@ def train_hub_model(
     anchors: Sequence[Anchor],
     settings: LearningSettings,
     seed: int,
-) -> bytes:
-    """Return the patch of the hub model at the full step. `training` is ordered newest first.
+) -> tuple[bytes, int]:
+    """Return the hub model's patch at the full step, and the number of drawn rows.
 
     The work is proportional to `new_row_count`, which limits how often a row is reused, and ends at the time limit.
-    The ages of the drawn rows are log-uniform, so the model follows drift quickly and still sees old rows.
+    `training` is ordered newest first. The ages of the drawn rows are log-uniform, so the model follows drift quickly
+    and still sees old rows.
     """
     hub, step_count = pair.hub, 0
     deadline_s = time.monotonic() + (settings.max_hub_training_s or _TIME_LIMIT_PERIOD_SHARE * settings.delta_period_s)
@@ -88,7 +89,7 @@ def train_hub_model(
         update += math.expm1(-_WEIGHT_DECAY * learning_rate * step_count) * get_trainable_vector(hub)
     scale = compute_rate_factor(step_count) / compute_rate_factor(len(draws))  # Fewer steps allow a higher rate.
     update *= scale * settings.clip_norm / max(scale * float(np.linalg.norm(update)), settings.clip_norm)
-    return encode_update(update)
+    return encode_update(update), step_count * settings.batch_rows
 
 
 def _can_overlap_steps(hub: Model) -> bool:

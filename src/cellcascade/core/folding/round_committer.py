@@ -119,7 +119,7 @@ class RoundCommitter:
     async def _fold_round(self, base: Snapshot, parent: Manifest, batch_sum: BatchSum) -> None:
         assert base.head is not None and base.released is not None
         head, released, lineage = base.head, base.released, parent.lineage
-        is_served = lineage == released.lineage
+        is_served, start_s = lineage == released.lineage, asyncio.get_running_loop().time()
         samples = await self._replica.read_samples(base)
         trusted_rows = rejection = None
         parent_pair = await self._replica.blobs.load_pair(parent)
@@ -142,6 +142,8 @@ class RoundCommitter:
             trusted_rows,
         )
         rejection = rejection or candidate.rejection
+        duration_s = round(asyncio.get_running_loop().time() - start_s, 1)
+        self._context.log.emit_event("round_folded", duration_s=duration_s, hub_row_count=candidate.hub_row_count)
         if candidate.hub_error is not None:
             self._context.log.emit_event("hub_training_failed", "warning", error=candidate.hub_error)
 

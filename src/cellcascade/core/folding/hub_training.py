@@ -3,9 +3,9 @@
 import functools
 import math
 import threading
-import time
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from time import monotonic
 
 import numpy as np
 from numpy.typing import NDArray
@@ -31,8 +31,8 @@ _FULL_RATE_DRAWS_PER_NEW_ROW = 6
 """More draws lower the learning rate in proportion, so they make the update less noisy rather than larger."""
 _MAX_STEP_COUNT = 1024
 _MIN_STEP_COUNT = 16
-_MIN_STEPS_TIMES_WEIGHTS = 10**8
-"""About one second of training, which the time limit does not cut. A small model's update so depends on no clock."""
+_STEPS_TIMES_WEIGHTS_PER_S = 10**8
+"""A core's typical speed. The steps of one such second always run, so a small model's update depends on no clock."""
 _TIME_LIMIT_PERIOD_SHARE = 1 / 8
 _OVERLAPPED_STEP_COUNT = 3
 _MIN_OVERLAPPED_WEIGHT_COUNT = 1 << 23
@@ -54,47 +54,40 @@ def train_hub_model(
     `training` is ordered newest first. The ages of the drawn rows are log-uniform, so the model follows drift quickly
     and still sees old rows.
     """
-    hub, step_count = pair.hub, 0
-    deadline_s = time.monotonic() + (settings.max_hub_training_s or _TIME_LIMIT_PERIOD_SHARE * settings.delta_period_s)
+    hub, step_count, weight_count = pair.hub, 0, count_dense_weights(pair.hub)
+    thread_count = batch_process.current.thread_count if batch_process.current else 1
+    limit_s = settings.max_hub_training_s or _TIME_LIMIT_PERIOD_SHARE * settings.delta_period_s
+    deadline_s, min_step_count = monotonic() + limit_s, max(_STEPS_TIMES_WEIGHTS_PER_S // weight_count, _MIN_STEP_COUNT)
+    max_step_count = min(math.ceil(_DRAWS_PER_NEW_ROW * new_row_count / settings.batch_rows), _MAX_STEP_COUNT)
     weights = training.weights * compute_row_weights(pair.gates, training.rows, for_hub=True)
     weights = weights * compute_type_weights(training.rows) / (new_row_count + np.arange(len(training)))
-    shape = (
-        min(math.ceil(_DRAWS_PER_NEW_ROW * new_row_count / settings.batch_rows), _MAX_STEP_COUNT),
-        settings.batch_rows,
+    draws = np.random.default_rng(seed).choice(
+        len(training), (max_step_count, settings.batch_rows), p=weights / weights.sum()
     )
-    draws = np.random.default_rng(seed).choice(len(training), shape, p=weights / weights.sum())
-    min_step_count = max(_MIN_STEPS_TIMES_WEIGHTS // count_dense_weights(hub), _MIN_STEP_COUNT)
 
     def iterate_batches() -> Iterator[LabelledRows]:
         nonlocal step_count
         for indices in _remove_untrainable_rows(hub, training.rows, draws, min_step_count):
-            if step_count >= min_step_count and time.monotonic() > deadline_s:
+            if step_count >= min_step_count and monotonic() > deadline_s:
                 return
             step_count += 1
             if len(indices):
                 yield select_rows(training.rows, indices)
 
-    def compute_rate_factor(count: int) -> float:
-        return min(_FULL_RATE_DRAWS_PER_NEW_ROW * new_row_count / (max(count, 1) * settings.batch_rows), 1)
-
     batches: Iterable[LabelledRows] = iterate_batches()
     for anchor in anchors:
         batches = add_anchor_rows(batches, anchor, 1, hub.spec.heads, seed)
-    learning_rate = settings.learning_rate * compute_rate_factor(len(draws))
+    timely_step_count = max(limit_s * thread_count * _STEPS_TIMES_WEIGHTS_PER_S / weight_count, min_step_count)
+    expected_row_count = min(timely_step_count, max_step_count) * settings.batch_rows
+    learning_rate = settings.learning_rate * min(_FULL_RATE_DRAWS_PER_NEW_ROW * new_row_count / expected_row_count, 1)
     trainer = select_trainer(hub, settings.hub_trainer)
-    if settings.hub_trainer is None and _can_overlap_steps(hub):
+    if settings.hub_trainer is None and thread_count > 1 and weight_count >= _MIN_OVERLAPPED_WEIGHT_COUNT:
         trainer = functools.partial(_overlap_steps, trainer)
     update = run_to_completion(compute_update(hub, trainer, batches, learning_rate))
     if hub.spec.kind == "mlp":
         update += math.expm1(-_WEIGHT_DECAY * learning_rate * step_count) * get_trainable_vector(hub)
-    scale = compute_rate_factor(step_count) / compute_rate_factor(len(draws))  # Fewer steps allow a higher rate.
-    update *= scale * settings.clip_norm / max(scale * float(np.linalg.norm(update)), settings.clip_norm)
+    update *= settings.clip_norm / max(float(np.linalg.norm(update)), settings.clip_norm)
     return encode_update(update), step_count * settings.batch_rows
-
-
-def _can_overlap_steps(hub: Model) -> bool:
-    process = batch_process.current
-    return bool(process and process.thread_count > 1 and count_dense_weights(hub) >= _MIN_OVERLAPPED_WEIGHT_COUNT)
 
 
 def _overlap_steps(

@@ -179,11 +179,12 @@ def add_blob_handler(
     router: Router,
     blobs: BlobStore,
     caller_roles: tuple[Role, ...] = READ_BLOB.caller_roles,
+    read_chunk: Callable[[BlobStore, Peer, BlobRequest], Awaitable[bytes | None]] = read_local_chunk,
 ) -> None:
     """Serve READ_BLOB from the `blobs` of a core node. Unlike a hub machine, it also serves viewers."""
 
     async def read_blob(peer: Peer, request: BlobRequest) -> BlobChunk:
-        return BlobChunk(await read_local_chunk(blobs, peer, request))
+        return BlobChunk(await read_chunk(blobs, peer, request))
 
     method = dataclasses.replace(READ_BLOB, caller_roles=caller_roles, operator_role=OperatorRole.VIEWER)
     router.add_handler(method, read_blob)

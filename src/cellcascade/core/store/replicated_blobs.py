@@ -11,6 +11,7 @@ import msgspec
 
 from cellcascade.config.fleet import Role
 from cellcascade.core.store.hub_source import HubSource
+from cellcascade.core.store.segment_cache import SegmentCache
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest, ModelRef
 from cellcascade.generation.messages import BlobRequest
@@ -132,7 +133,7 @@ class ReplicatedBlobs:
         self._collection_lock, self._derivation_lock = asyncio.Lock(), asyncio.Lock()
         self._loading_version = 0
         is_witness = context.fleet.cores_by_id[context.node_id].witness
-        add_blob_handler(router, self.local, (Role.CORE,) if is_witness else tuple(Role))
+        add_blob_handler(router, self.local, (Role.CORE,) if is_witness else tuple(Role), SegmentCache().read_chunk)
         router.add_handler(UPLOAD_BLOB, self._handle_upload)
         router.add_handler(DERIVE_MODEL, self._handle_derivation)
 

@@ -6,8 +6,11 @@ import msgspec
 
 from cellcascade.generation.comparison import Comparison
 from cellcascade.generation.manifest import GenerationKind
+from cellcascade.model.training.action_costs import Comparisons
 from cellcascade.model.training.scores import Quality, Scores, summarize_scores
 
+OPERATOR_ROLLBACK_PREFIX = "rollback by "
+"""It begins the `cause` of such a generation, and the operator's ID follows."""
 SCORED_MODELS = ("tower", "hub", "tower_only", "cascade")
 
 Verdict = Literal["in_trial", "healthy", "unverified", "unhealthy", "rejected", "withheld", "rolled_back", "replaced"]
@@ -81,6 +84,8 @@ class ReleaseRecord(msgspec.Struct, frozen=True, kw_only=True):
     tower_only_scores: Scores = ()
     cascade_scores: Scores = ()
     """The scores without escalation, and with every escalation answered, on the same rows of those samples."""
+    escalation_costs: Comparisons = ()
+    """The paired costs of those two, which give the sampling error of the saving."""
     shadow: ShadowResult | None = None
 
     def summarize_quality(self) -> dict[str, Quality | None]:

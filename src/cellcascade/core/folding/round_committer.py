@@ -171,13 +171,14 @@ class RoundCommitter:
         )
         if is_served:
             base = self._releaser.close_record(base)
-            self._status.hub_scores = candidate.hub_scores
             scored = released if released.content_hash == parent.content_hash else parent
+            self._status.hub_scores, self._status.hub_scores_generation = candidate.hub_scores, scored.number
             state = base.state.update_record(
                 scored.number,
                 hub_scores=merge_scores(candidate.hub_scores.values()),
                 tower_only_scores=candidate.tower_only_scores,
                 cascade_scores=candidate.cascade_scores,
+                escalation_costs=candidate.escalation_costs,
             )
             base = base.replace_state(state)
         manifest = await self._replica.commit_generation(base, successor)

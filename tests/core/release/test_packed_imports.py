@@ -65,6 +65,8 @@ async def test_an_import_is_rounded_once_and_serves_the_same_logits(core):
         assert repeated.provenance.origins == manifest.provenance.origins
     tuned = await publish_tower(core, tune_model(MODEL))
     assert [package.base for package in tuned.tower.packages] == [None, manifest.tower.spec]
+    repeated = await publish_tower(core, exported)
+    assert repeated.tower.spec == manifest.tower.spec and repeated.tower.packages[0] == manifest.tower.packages[0]
 
 
 @pytest.mark.parametrize("is_site_down", [False, True])
@@ -95,6 +97,8 @@ async def test_core_nodes_exchange_the_package_and_the_patch(core, is_site_down)
     exported = (await core.client.fetch_models(learned.number)).tower
     changed = replace_tensors(exported, {"layer0.bias": exported.tensors["layer0.bias"] + 1})
     assert (await publish_tower(core, changed)).tower.spec == compute_spec_ref(changed.spec)
+    await publish_tower(core, MODEL)
+    assert (await publish_tower(core, exported)).tower.spec == learned.tower.spec
 
 
 @run_on_core()

@@ -336,16 +336,16 @@ class Importer:
         """This follows the validation, which compares the reduced precision with the weights that were published."""
         blobs, spec_ref = self._replica.blobs, compute_spec_ref(model.spec)
         specs = {number: (item.hub if for_hub else item.tower).spec for number, item in base.manifests.items()}
-        if spec_ref in specs.values():  # It keeps its hash, and so its ledger and the sites' copies.
-            return PackedModel(model, {})
         inputs = spec_ref, specs.get(base.state.release.released)
+        if spec_ref == inputs[1]:
+            return PackedModel(model, {})
 
         def build_packages() -> tuple[PackedModel, list[BlobRef]]:
             grids = {} if model.spec.precision == "float32" else self._evaluate_models(find_weight_grids, model)
             released = None
             with contextlib.suppress(MissingBlobError):
                 released = load_model(blobs.local, inputs[1]) if inputs[1] else None
-            packed = pack_model(model, grids, released)
+            packed = pack_model(model, grids, released, is_committed=spec_ref in specs.values())
             return packed, [*packed.model.spec.list_blobs(), *map(compute_blob_ref, packed.packages.values())]
 
         if for_hub not in self._packed_models or self._packed_models[for_hub][0] != inputs:

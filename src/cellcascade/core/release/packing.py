@@ -20,12 +20,17 @@ class PackedModel(NamedTuple):
     """By the spec of the base."""
 
 
-def pack_model(model: Model, grids: Mapping[str, Grid], base: Model | None) -> PackedModel:
-    """`base` is the model that sites hold. The tensors that `model` shares with it stay as they are."""
+def pack_model(
+    model: Model, grids: Mapping[str, Grid], base: Model | None, *, is_committed: bool = False
+) -> PackedModel:
+    """`base` is the model that sites hold. The tensors that `model` shares with it stay as they are.
+
+    So do all those of a model that `is_committed` already, which thereby keeps its hash and its ledger.
+    """
     held_refs = set(base.spec.list_blobs()) if base else set()
     rounded = round_model(model, grids)
     tensor_pairs = zip(model.spec.tensors, rounded.spec.tensors, strict=True)
-    if kept_names := {old.name for old, new in tensor_pairs if old != new and old.blob in held_refs}:
+    if kept_names := {old.name for old, new in tensor_pairs if old != new and (is_committed or old.blob in held_refs)}:
         rounded = replace_tensors(rounded, {name: model.tensors[name] for name in kept_names})
         grids = {name: grid for name, grid in grids.items() if name not in kept_names}
     refs, packages = set(rounded.spec.list_blobs()), dict[BlobRef | None, bytes]()

@@ -120,10 +120,22 @@ class Upgrade:
         fleet.run_command("resume")
         self.start_phase("new version")
         self.wait_for_generation(max(hashes) + 1)
+        self.publish_int8_model()
         self.violations["early formats"] = len(fleet.read_events("fleet_format_raised")) if late_ids else 0
         for node_id in late_ids:
             self.upgrade_node(node_id)
         block_until(lambda: fleet.read_events("fleet_format_raised"), 120)
+
+    def publish_int8_model(self) -> None:
+        """Upgraded towers take its package and old ones its tensors. Both give the same answers, and learn on it."""
+        fleet = self.fleet
+        models = fleet.run_command("train", "--simulated", "--steps=1000", "--tower-widths=256,256", "--output=int8")
+        options = "--tower-precision=int8", "--skip-validation", "--skip-canary"
+        result = fleet.run_command("publish", "--tower", models["tower"], "--hub", models["hub"], *options)
+        self.wait_for_generation(result["generation"] + 1)
+        transfer = result["transfer"]["tower"]
+        sizes = [event["size_bytes"] for event in fleet.read_events("transfer_started", self.list_tower_ids()[0])]
+        self.violations["unused packages"] = not (transfer["is_rounded"] and transfer["size_bytes"] in sizes)
 
     def roll_back_with_old_version(self) -> None:
         fleet = self.fleet

@@ -15,6 +15,7 @@ from cellcascade.core.release.rollback import (
     load_archived_generation,
     select_rollback_target,
 )
+from cellcascade.core.release.waves import describe_rollout
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import ConflictError, Replica
 from cellcascade.core.store.snapshot import Snapshot
@@ -85,7 +86,7 @@ class OperatorService:
             self._releaser.get_progress(),
             state.validation_rows,
             refused_imports=state.refused_imports,
-            rollout=self._releaser.get_rollout_progress(state),
+            rollout=describe_rollout(state, self._context.fleet),
         )
 
     async def _read_as_leader(self) -> Snapshot:

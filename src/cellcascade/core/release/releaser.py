@@ -28,7 +28,7 @@ from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica, Transition
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.errors import InputError
-from cellcascade.generation.history import RolloutProgress, TrialProgress, Verdict, WaveProgress
+from cellcascade.generation.history import TrialProgress, Verdict
 from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.generation.operator_messages import UPGRADE_INCOMPLETE
 from cellcascade.generation.rollout import Rollout, TowerSet
@@ -107,25 +107,6 @@ class Releaser:
             awaited = f"more evidence: {evidence.description}"
         counts = evidence.node_count, evidence.passed_count, evidence.failed_count
         return TrialProgress(trial.generation, trial.stage, self._clock.age_s, *counts, awaited)
-
-    def get_rollout_progress(self, state: CoreState) -> RolloutProgress | None:
-        """`state` is a result of `add_current_scores`."""
-        if (rollout := state.get_open_rollout()) is None:
-            return None
-        progress, record = (
-            RolloutProgress(rollout.generation, "shadow", rollout.is_held, ()),
-            state.get_record(rollout.generation),
-        )
-        if rollout.is_shadow:
-            return replace(progress, shadow=record and record.shadow)
-        *earlier, last = rollout.waves
-        remaining_count = max(len(self._context.fleet.towers) - sum(wave.tower_count for wave in earlier), 0)
-        waves = [WaveProgress(wave.selector, wave.tower_count, True) for wave in earlier]
-        has_passed = rollout.has_passed and rollout.generation != state.interrupted_import
-        waves.append(WaveProgress(last.selector, last.tower_count or remaining_count, has_passed))
-        if rollout.generation == state.interrupted_import:
-            return replace(progress, state="restarting", waves=tuple(waves))
-        return replace(progress, state="held" if has_passed else "checking", waves=tuple(waves))
 
     def check_rollouts_supported(self, state: CoreState) -> None:
         """Raise InputError while a node of release 0.4.3, which would ignore a rollout, is in the fleet."""

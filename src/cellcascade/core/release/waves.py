@@ -1,4 +1,4 @@
-"""Resolves the selectors of an operator's commands into the waves of a rollout. This module does no I/O."""
+"""Resolves the selectors of an operator's commands into the waves of a rollout, and describes them. No I/O."""
 
 from collections.abc import Collection
 
@@ -9,6 +9,7 @@ from cellcascade.config.labels import select_towers
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.release.selection import count_canaries, rank_towers
 from cellcascade.errors import InputError
+from cellcascade.generation.history import RolloutProgress, WaveProgress
 from cellcascade.generation.operator_messages import RolloutPlan
 from cellcascade.generation.rollout import CANARIES, Rollout, TowerSet, Wave, build_tower_set
 
@@ -54,6 +55,24 @@ def add_wave(rollout: Rollout, selector: str, fleet: Fleet) -> Rollout:
         raise InputError(f"every tower with {selector} is in an earlier wave of generation {rollout.generation}")
     towers = build_tower_set(earlier_ids | added_ids, fleet.towers_by_id)
     return replace(rollout, waves=(*rollout.waves, Wave(selector, len(added_ids))), towers=towers, has_passed=False)
+
+
+def describe_rollout(state: CoreState, fleet: Fleet) -> RolloutProgress | None:
+    if (rollout := state.get_open_rollout()) is None:
+        return None
+    if rollout.is_shadow:
+        record = state.get_record(rollout.generation)
+        return RolloutProgress(rollout.generation, "shadow", False, (), record.shadow if record else None)
+    is_interrupted = rollout.generation == state.interrupted_import
+    *earlier, last = rollout.waves
+    last_count = last.tower_count or max(len(fleet.towers) - sum(wave.tower_count for wave in earlier), 0)
+    waves = (
+        *(WaveProgress(wave.selector, wave.tower_count, True) for wave in earlier),
+        WaveProgress(last.selector, last_count, rollout.has_passed and not is_interrupted),
+    )
+    if is_interrupted:
+        return RolloutProgress(rollout.generation, "restarting", rollout.is_held, waves)
+    return RolloutProgress(rollout.generation, "held" if rollout.has_passed else "checking", rollout.is_held, waves)
 
 
 def list_members(towers: TowerSet, fleet: Fleet) -> set[str]:

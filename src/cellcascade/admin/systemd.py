@@ -2,7 +2,8 @@
 
 from cellcascade.config.fleet import Fleet, Role
 
-CORE_CPU_COUNT = 4
+CORE_CPU_COUNT = 16
+"""Only the training of a large hub model uses more than four."""
 ARCHIVE_DIRECTORY = "/var/lib/cellcascade-archive"
 
 COMMAND = """\

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.leadership import Heartbeat
+from cellcascade.core.store.replica import ConflictError
 from cellcascade.delta.fold import recompute_tower_patch
 from cellcascade.delta.messages import SUBMIT_BATCH, BatchHeader, Overlap
 from cellcascade.delta.records import MAX_STALENESS
@@ -51,8 +52,11 @@ async def test_leader_partitioned_before_its_swap_cannot_commit_over_its_success
     await core.fold_deltas(build_delta(0), build_delta(1))
     core.network.blocked_pairs.clear()
 
-    with pytest.raises(RetryLaterError, match="another commit replaced"):
-        await commit_rollback(core.services[old_leader_id].replica, base, 1, "test")
+    replica = core.services[old_leader_id].replica
+    with pytest.raises(ConflictError):  # Either the swap fails, or the successor's commit ends the pins before it.
+        await commit_rollback(replica, base, 1, "test")
+    with pytest.raises(ConflictError, match="another commit replaced"):
+        await replica.commit_state(base, base.state)
     await asyncio.sleep(2 * PERIOD_S)
     assert core.list_folded_sequences() == [0, 1]
 

@@ -23,8 +23,8 @@ from cellcascade.model.hardware import measure_model
 from cellcascade.model.spec import Model
 
 
-def measure_profile(model: Model, for_hub: bool) -> ModelProfile:
-    return create_profile(measure_model(model, for_hub))
+def measure_profile(model: Model, for_hub: bool, core_count: float = 1) -> ModelProfile:
+    return create_profile(measure_model(model, for_hub, core_count))
 
 
 def describe_fleet(run: Plan, rates: dict[str, float]) -> Fleet:
@@ -64,9 +64,10 @@ def compare_run(output_directory: Path) -> list[tuple[str, float, float | None]]
         capacity=capacity,
         learning=replace(run.fleet.learning, escalation_share=report.low_confidence_count / report.decision_count),
     )
+    worker_core_count = (run.scenario.quotas.hub_cpu_count or 1) / run.scenario.topology.worker_count
     profiles = (
         measure_profile(archive.load_model(head.tower.spec), False),
-        measure_profile(archive.load_model(head.hub.spec), True),
+        measure_profile(archive.load_model(head.hub.spec), True, worker_core_count),
     )
     plan, sizes_bytes = plan_fleet(fleet, profiles), (capacity.tower_model_mb * 1e6, capacity.hub_model_mb * 1e6)
     import_s = max(HubLinks(fleet, hub, capacity).compute_rollout_s(*sizes_bytes) for hub in fleet.hubs)
@@ -81,6 +82,7 @@ def compare_run(output_directory: Path) -> list[tuple[str, float, float | None]]
         ("recovery from empty disks, s", max(hub.recovery_s for hub in plan.hubs), report.ready_seconds),
         ("tower cores", plan.tower_cpu_cores, report.tower_cpu_cores),
         ("hub cores", sum(hub.cpu_cores for hub in plan.hubs), report.hub_cpu_cores),
+        ("rows/s per worker at 99.9%", min(hub.worker_rows_per_s for hub in plan.hubs), None),
         ("hub memory, MB", max(hub.memory_mb for hub in plan.hubs), find_peak_mb("hub", "proportional_bytes")),
         ("hub disk, MB", max(hub.disk_mb for hub in plan.hubs), find_peak_mb("hub", "disk_bytes")),
         ("core memory, MB", plan.core_memory_mb, find_peak_mb("core", "peak_resident_bytes")),

@@ -170,3 +170,14 @@ def test_a_warning_names_the_hub_whose_access_link_cannot_carry_its_guests():
     plan = plan_fleet(build_fleet([150, 150], links=LinkSettings(hub_access_budget_mbps=70)))
     assert plan.hubs[0].access_link_ratio < 0.8 < plan.hubs[0].failover_link_ratio
     assert any(text.startswith("hub-0: a failover needs") for text in plan.warnings)
+
+
+def test_cores_of_a_hub_machine_let_the_2_gb_model_run_on_cpus():
+    fleet = create_fleet(12)
+    (hub,) = fleet.hubs
+    machines = tuple(msgspec.structs.replace(machine, core_count=8) for machine in hub.machines)
+    plan = plan_fleet(msgspec.structs.replace(fleet, hubs=(msgspec.structs.replace(hub, machines=machines),)))
+    assert (plan.worker.device, plan.worker.thread_count, plan_fleet(fleet).worker.device) == ("cpu", 7, "gpu")
+    assert 500 < plan.hubs[0].worker_rows_per_s < 1250
+    assert plan.roles[1].cores == 1 + 7 * plan.hubs[0].required_worker_count
+    assert any("with over 7 cores each" in warning for warning in plan.warnings)

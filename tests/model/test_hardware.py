@@ -52,7 +52,7 @@ def test_selection_follows_the_cost_and_keeps_the_weights_trainable(tmp_path, mo
         pytest.importorskip("torch")
     pair = import_pair(tmp_path)
     set_costs(monkeypatch, *costs)
-    model, _, notes = select_hardware(pair, for_hub, Requirement(4000), None)
+    model, _, notes, _ = select_hardware(pair, for_hub, Requirement(4000), None)
     assert (model.spec.device, model.spec.precision) == expected
     assert model.spec.tensors == (pair.hub if for_hub else pair.tower).spec.tensors
     assert all(tensor.trainable for tensor in model.spec.tensors)
@@ -63,7 +63,7 @@ def test_selection_follows_the_cost_and_keeps_the_weights_trainable(tmp_path, mo
 def test_inaccurate_quantization_is_not_used(tmp_path, monkeypatch):
     pair = import_pair(tmp_path, outlier_scale=1000)
     set_costs(monkeypatch, SLOW, FAST, SLOW, FAST, TOO_SLOW, FAST)
-    model, _, notes = select_hardware(pair, False, Requirement(4000), None)
+    model, _, notes, _ = select_hardware(pair, False, Requirement(4000), None)
     assert model.spec.precision == "float32" and notes[-1].startswith("not used: int8")
     for requirement, message in [
         (Requirement(4000, "int8"), "the limits are"),
@@ -71,3 +71,15 @@ def test_inaccurate_quantization_is_not_used(tmp_path, monkeypatch):
     ]:
         with pytest.raises(InputError, match=message):
             select_hardware(pair, False, requirement, None)
+
+
+@pytest.mark.parametrize(("cpu_count", "expected_fixed_s"), [(8, 0.007), (2, 0.002)])
+def test_hub_model_that_needs_threads_stays_on_cpus(tmp_path, monkeypatch, cpu_count, expected_fixed_s):
+    pair = import_pair(tmp_path)
+    monkeypatch.setattr(hardware, "_THREADED_TIMING_COUNT", 1)
+    monkeypatch.setattr(hardware.os, "sched_getaffinity", lambda _: range(cpu_count))
+    set_costs(monkeypatch, TOO_SLOW, TOO_SLOW, ModelCost(0.05, 2e-3), ModelCost(0.007, 3e-4))
+    model, cost, notes, thread_count = select_hardware(pair, True, Requirement(4000, core_count=8), None)
+    assert (model.spec.device, model.spec.precision, thread_count) == ("cpu", "int8", 7)
+    assert cost.fixed_s == pytest.approx(expected_fixed_s)
+    assert any("extrapolated" in note for note in notes) == (cpu_count < 7)

@@ -8,6 +8,8 @@ import msgspec
 from cellcascade.admin.hardware import (
     AVALANCHE_ESCALATION_SHARE,
     ModelProfile,
+    count_worker_cores,
+    describe_workers,
     estimate_profiles,
     list_guest_groups,
     size_workers,
@@ -103,7 +105,7 @@ class FleetPlan(msgspec.Struct, frozen=True):
 def plan_fleet(fleet: Fleet, profiles: tuple[ModelProfile, ModelProfile] | None = None) -> FleetPlan:
     """Without the `profiles` of the tower model and the hub model, both are assumed to be dense."""
     capacity = fleet.capacity or CapacitySettings()
-    tower, worker = profiles or estimate_profiles(capacity)
+    tower, worker = profiles or estimate_profiles(capacity, count_worker_cores(fleet))
     hubs = [_plan_hub(fleet, hub, capacity, worker) for hub in fleet.hubs]
     errors = [
         f"{hub.id}: recovery takes {hub.recovery_s / 60:.1f} minutes; the limit is {MAX_RECOVERY_S // 60}"
@@ -112,7 +114,7 @@ def plan_fleet(fleet: Fleet, profiles: tuple[ModelProfile, ModelProfile] | None 
     ]
     warnings = [
         *_list_round_trip_warnings(fleet, worker),
-        *(text for hub in hubs for text in _list_hub_warnings(fleet, hub)),
+        *(text for hub in hubs for text in _list_hub_warnings(fleet, hub, worker)),
     ]
     models_mb = _compute_storage_mb(capacity, CORE_MODEL_COPY_COUNT)
     memory_mb = CORE_BASE_MEMORY_MB + len(hubs) * CORE_MEMORY_MB_PER_HUB + models_mb
@@ -121,7 +123,7 @@ def plan_fleet(fleet: Fleet, profiles: tuple[ModelProfile, ModelProfile] | None 
     if saturated_count := sum(cores >= 1 for cores in serving_cores):
         warnings.append(f"{saturated_count} towers need a faster core for the tower model at their peak rate")
     machines = [
-        (1 + (plan.required_worker_count or machine.worker_count), plan.memory_mb)
+        (1 + worker.thread_count * (plan.required_worker_count or machine.worker_count), plan.memory_mb)
         for plan in hubs
         for machine in fleet.hubs_by_id[plan.id].machines
     ]
@@ -192,8 +194,8 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: ModelP
     access = plan_access_link(fleet, hub)
     access_rate = sum(access.guaranteed_rates.values()) + access.pool_rate
     guest_pool_ratio = guest_ratio * (access_rate / access.guest_pool_rate) if access.guest_pool_rate else 0
-    demand = sum_demand(towers, fleet.learning.escalation_share, worker.cost)
-    sizing = size_workers(fleet, hub, worker.cost)
+    demand = sum_demand(towers, fleet.learning.escalation_share, worker.cost, worker.thread_count)
+    sizing = size_workers(fleet, hub, worker)
     generation_count = fleet.distribution.resident_generation_limit + 1  # Eviction follows the next generation's load.
     models_mb = _compute_storage_mb(capacity, generation_count)
     worker_mb = HUB_PROCESS_MB + generation_count * worker.weights_mb * (worker.device == "cpu")
@@ -217,7 +219,9 @@ def _plan_hub(fleet: Fleet, hub: Hub, capacity: CapacitySettings, worker: ModelP
         failover_link_ratio=max(access_link_ratio + guest_ratio, guest_pool_ratio),
         rollout_s=links.compute_rollout_s(tower_patch_bytes, hub_patch_bytes) + patching_s,
         recovery_s=links.compute_recovery_s(),
-        cpu_cores=predict_hub_cores(demand, worker.cost, [machine.worker_count for machine in hub.machines]),
+        cpu_cores=predict_hub_cores(
+            demand, worker.cost, [node.worker_count for node in hub.machines], worker.thread_count
+        ),
         worker_rows_per_s=sizing.rows_per_s,
         required_worker_count=sizing.worker_count,
         memory_mb=models_mb + control_mb + worker_mb * worker_count,
@@ -237,14 +241,14 @@ def _compute_storage_mb(capacity: CapacitySettings, generation_count: int, impor
 
 def _list_round_trip_warnings(fleet: Fleet, worker: ModelProfile) -> Iterator[str]:
     for tower in fleet.towers:
-        if not can_escalate(tower, worker.cost):
+        if not can_escalate(tower, worker.cost, worker.thread_count):
             yield (
                 f"{tower.id}: escalations will miss the {ESCALATED_DEADLINE_NS / 1e6:g} ms deadline; round_trip_ms is "
                 f"{tower.round_trip_ms:g}, which leaves too little time for the hub model"
             )
 
 
-def _list_hub_warnings(fleet: Fleet, plan: HubPlan) -> Iterator[str]:
+def _list_hub_warnings(fleet: Fleet, plan: HubPlan, worker: ModelProfile) -> Iterator[str]:
     if (ratio := max(plan.tower_link_ratio, plan.access_link_ratio, plan.core_link_ratio)) > ESCALATION_SHARE:
         yield f"{plan.id}: normal load needs {ratio:.0%} of a link's budget"
     elif plan.avalanche_link_ratio > ESCALATION_SHARE:
@@ -256,6 +260,7 @@ def _list_hub_warnings(fleet: Fleet, plan: HubPlan) -> Iterator[str]:
         yield f"{plan.id}: the hub model is too slow for every link; it needs faster cores or a GPU"
     elif worker_count < plan.required_worker_count:
         load = "an avalanche or a failover" if plan.guest_count else "an avalanche"
-        yield f"{plan.id}: {load} with one machine down needs worker_count = {plan.required_worker_count}"
+        workers = describe_workers(plan.required_worker_count, worker.thread_count)
+        yield f"{plan.id}: {load} with one machine down needs {workers}"
     if plan.rollout_s > fleet.release.generation_period_s:
         yield f"{plan.id}: a rollout takes {plan.rollout_s:.0f} s, which is longer than generation_period_s"

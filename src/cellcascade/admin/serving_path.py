@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from cellcascade.config.fleet import Tower
 from cellcascade.link.datagram.schedule import PathState, compute_poll_interval_s, plan_schedule
-from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost
+from cellcascade.model.serving.cost import ModelCost
 from cellcascade.protocol.labelling import FALLBACK_AGE_NS
 
 _TRANSMISSION_S = 0.002
@@ -55,15 +55,17 @@ def _compute_slack_s(tower: Tower) -> float:
     return FALLBACK_AGE_NS / 1e9 - tower.round_trip_ms / 1000 - _TRANSMISSION_S
 
 
-def can_escalate(tower: Tower, hub_cost: ModelCost) -> bool:
+def can_escalate(tower: Tower, hub_cost: ModelCost, thread_count: int) -> bool:
     """Return whether a row has time for the call in progress and for its own."""
-    return _compute_hub_slack_s(tower) >= 2.5 * (_compute_fixed_s(_add_margin(hub_cost)) + 2 * hub_cost.row_s)
+    return _compute_hub_slack_s(tower) >= 2.5 * (
+        _compute_fixed_s(_add_margin(hub_cost, thread_count)) + 2 * hub_cost.row_s
+    )
 
 
-def sum_demand(towers: Sequence[Tower], escalation_share: float, hub_cost: ModelCost) -> Demand:
+def sum_demand(towers: Sequence[Tower], escalation_share: float, hub_cost: ModelCost, thread_count: int) -> Demand:
     """Every tower runs at its peak rate."""
     rows_per_s = escalation_share * sum(tower.peak_decisions_per_s for tower in towers)
-    reachable = [tower for tower in towers if can_escalate(tower, hub_cost)]
+    reachable = [tower for tower in towers if can_escalate(tower, hub_cost, thread_count)]
     slack_s = min(map(_compute_hub_slack_s, reachable), default=0)
     poll_s = max(_POLL_SLACK_SHARE * min(map(_compute_arrival_slack_s, reachable), default=0), _MIN_POLL_INTERVAL_S)
     batch_rates = [_compute_step_rate(tower, escalation_share, _compute_tick_s(tower)) for tower in towers]
@@ -82,26 +84,26 @@ def predict_tower_cores(tower: Tower, cost: ModelCost, escalation_share: float) 
     return _TOWER_BASE_CORES + max(row_cores, min(row_cores + fixed_cores, 1))
 
 
-def predict_worker_rows_per_s(demand: Demand, cost: ModelCost) -> float:
+def predict_worker_rows_per_s(demand: Demand, cost: ModelCost, thread_count: int) -> float:
     """Return the rate of this mix of rows that one worker answers 99.9% on time, or 0 if there is none.
 
     A call takes the rows that arrived during the previous one, so a row waits for up to two calls.
     """
     if not demand.rows_per_s:
         return 0.0
-    cost = _add_margin(cost)
+    cost = _add_margin(cost, thread_count)
     fixed_s, row_s = _compute_fixed_s(cost), _compute_row_s(demand, cost)
     batch_s = row_s * demand.rows_per_s / demand.batches_per_s
     for percent in range(90, 0, -1):
         load = percent / 100
         call_s = fixed_s / (1 - load)
         deviation_s = math.sqrt(2 * call_s * load * batch_s / (1 - load))
-        if call_s <= HUB_CALL_S and 2 * call_s + _TAIL_DEVIATIONS * deviation_s <= demand.hub_slack_s:
+        if 2 * call_s + _TAIL_DEVIATIONS * deviation_s <= demand.hub_slack_s:
             return load / row_s
     return 0.0
 
 
-def predict_hub_cores(demand: Demand, cost: ModelCost, worker_counts: Sequence[int]) -> float:
+def predict_hub_cores(demand: Demand, cost: ModelCost, worker_counts: Sequence[int], thread_count: int) -> float:
     """Return the mean of all machines together. The fixed cost of calls fills the time that rows leave."""
     cores = _CONTROL_BASE_CORES * len(worker_counts) + _CONTROL_CORES_PER_TOWER * demand.tower_count
     if not demand.rows_per_s:
@@ -110,12 +112,14 @@ def predict_hub_cores(demand: Demand, cost: ModelCost, worker_counts: Sequence[i
     load = min(demand.rows_per_s / worker_count * _compute_row_s(demand, cost), 0.99)
     load = max(load, min(load + demand.rows_per_s / worker_count * cost.row_s, _MAX_LOAD_WITH_BACKUPS))
     interval_s = max(demand.poll_interval_s, fixed_s / (1 - load))
-    return cores + worker_count * (
+    return cores + worker_count * thread_count * (
         load + fixed_s * _compute_batch_rate(demand.datagrams_per_s / worker_count, interval_s)
     )
 
 
-def _add_margin(cost: ModelCost) -> ModelCost:
+def _add_margin(cost: ModelCost, thread_count: int) -> ModelCost:
+    if thread_count > 1:  # Its timing is a typical one, with busy cores.
+        return cost
     return ModelCost(_SLOW_FIXED_FACTOR * cost.fixed_s, _SLOW_ROW_FACTOR * cost.row_s)
 
 

@@ -1,5 +1,7 @@
 """Selects the precision and the device of a pair's models from their measured cost and accuracy."""
 
+import os
+import time
 from typing import NamedTuple
 
 import numpy as np
@@ -23,22 +25,26 @@ TOWER_UTILIZATION = 0.2
 
 _MIN_QUANTIZATION_SPEEDUP = 1.25
 _SYNTHETIC_ROW_COUNT = 8192
+_THREADED_TIMING_COUNT = 7
 _EMULATED_GPU = RuntimeOptions(gpu_device="cpu")
 
 
 class Requirement(NamedTuple):
     rows_per_s: float
-    """The rate that one fully loaded core must reach."""
+    """The rate that one fully loaded tower or worker must reach."""
     precision: Precision | None = None
     device: Device | None = None
+    core_count: float = 1
+    """The cores among which a hub worker may divide a call."""
 
 
 class Selection(NamedTuple):
     model: Model
     cost: ModelCost
-    """On one core of this machine. For a GPU model, that of the fastest CPU precision that was tried."""
+    """On `thread_count` cores of this machine. For a GPU model, that of the fastest CPU precision that was tried."""
     notes: list[str]
     """Why float32 on a CPU did not suffice, and what the reduced precision changed."""
+    thread_count: int = 1
 
 
 def compute_core_rows_per_s(cost: ModelCost, for_hub: bool) -> float:
@@ -68,10 +74,24 @@ def select_hardware(pair: ModelPair, for_hub: bool, requirement: Requirement, ro
     return selection
 
 
-def measure_model(model: Model, for_hub: bool) -> Selection:
-    """Measure the cost on an uncontended core, which is repeatable on a shared machine (journal/capacity-plan.md)."""
-    compute_logits = load_runtime(model, for_hub).compute_logits
-    return Selection(model, measure_cost(compute_logits, model.spec.feature_count, repetitions=rotate_cpus()), [])
+def measure_model(model: Model, for_hub: bool, core_count: float = 1) -> Selection:
+    """Measure the cost on an uncontended core, which is repeatable on a shared machine (journal/capacity-plan.md).
+
+    If a worker with `core_count` cores would use several threads, return the cost with those.
+    """
+    feature_count = model.spec.feature_count
+    cost = measure_cost(load_runtime(model, for_hub).compute_logits, feature_count, repetitions=rotate_cpus())
+    thread_count = cost.count_threads(core_count)
+    if thread_count == 1 or model.spec.device == "gpu":
+        return Selection(model, cost, [])
+    timed_count = min(thread_count, len(os.sched_getaffinity(0)))
+    compute_logits = load_runtime(model, for_hub, RuntimeOptions(timed_count)).compute_logits
+    costs = [measure_cost(compute_logits, feature_count, time.perf_counter) for _ in range(_THREADED_TIMING_COUNT)]
+    threaded = ModelCost(*(np.median(costs, axis=0) * timed_count / thread_count).tolist())
+    if not threaded.is_much_faster(cost):
+        return Selection(model, cost, [])
+    note = f"the cost on {thread_count} threads is extrapolated from this machine's {timed_count} CPUs"
+    return Selection(model, threaded, [note] if timed_count < thread_count else [], thread_count)
 
 
 def measure_precision_loss(pair: ModelPair, for_hub: bool, rows: LabelledRows) -> PrecisionLoss:
@@ -95,13 +115,14 @@ class _Selector:
         self._model = _reset_hardware(pair.hub if for_hub else pair.tower)
 
     def select_cpu(self) -> Selection:
-        exact, (rows_per_s, precision, device) = measure_model(self._model, self._for_hub), self._requirement
+        rows_per_s, precision, device, core_count = self._requirement
+        exact = measure_model(self._model, self._for_hub, core_count)
         exact_rows_per_s = compute_core_rows_per_s(exact.cost, self._for_hub)
         if device == "gpu" or precision == "float32" or (precision is None and exact_rows_per_s > rows_per_s):
             return exact
         if precision is None:
             exact.notes.append(
-                f"float32 computes {exact_rows_per_s:,.0f} rows/s per core in time; the fleet needs {rows_per_s:,.0f}"
+                f"float32 computes {exact_rows_per_s:,.0f} rows/s in time; the fleet needs {rows_per_s:,.0f}"
             )
         model = self._model
         graph, tensors = build_graph(model)
@@ -114,13 +135,17 @@ class _Selector:
             return exact
         features = self._rows.features if self._rows else draw_probe_features(self._pair, _SYNTHETIC_ROW_COUNT)
         model, runtime_note = select_int8_runtime(model, features)
-        quantized = measure_model(model, self._for_hub)
+        quantized = measure_model(model, self._for_hub, core_count)
         if precision is None and exact.cost.row_s < _MIN_QUANTIZATION_SPEEDUP * quantized.cost.row_s:
             return exact
         weight_count = sum(tensors[name].size for name in weight_names)
         description = f"int8 in {len(weight_names)} layers with {weight_count:,} weights"
         is_accurate = self._check_accuracy(quantized.model, description, exact.notes)
-        return quantized._replace(notes=[*exact.notes, runtime_note]) if is_accurate else exact
+        return (
+            quantized._replace(notes=list(dict.fromkeys([*exact.notes, *quantized.notes, runtime_note])))
+            if is_accurate
+            else exact
+        )
 
     def select_gpu(self, cpu: Selection) -> Selection:
         exact = replace_spec(self._model, device="gpu")

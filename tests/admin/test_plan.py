@@ -172,12 +172,18 @@ def test_a_warning_names_the_hub_whose_access_link_cannot_carry_its_guests():
     assert any(text.startswith("hub-0: a failover needs") for text in plan.warnings)
 
 
+@pytest.mark.parametrize(("cost", "measured_rows_per_s"), [((0.011, 270e-6), 1000), ((0.008, 200e-6), 2020)])
+def test_rate_of_a_threaded_model_matches_virtual_time(cost, measured_rows_per_s):
+    worker = ModelProfile("cpu", "int8", ModelCost(*cost), 500, is_measured=True, thread_count=7)
+    plan = plan_fleet(build_uniform_fleet(12, rows_per_request=4), (SMALL_MODEL, worker))
+    assert plan.hubs[0].worker_rows_per_s == pytest.approx(measured_rows_per_s, rel=0.25)
+
+
 def test_cores_of_a_hub_machine_let_the_2_gb_model_run_on_cpus():
-    fleet = create_fleet(12)
+    fleet = build_fleet((12,))
     (hub,) = fleet.hubs
-    machines = tuple(msgspec.structs.replace(machine, core_count=8) for machine in hub.machines)
-    plan = plan_fleet(msgspec.structs.replace(fleet, hubs=(msgspec.structs.replace(hub, machines=machines),)))
+    machines = tuple(replace(machine, core_count=8) for machine in hub.machines)
+    plan = plan_fleet(replace(fleet, hubs=(replace(hub, machines=machines),)))
     assert (plan.worker.device, plan.worker.thread_count, plan_fleet(fleet).worker.device) == ("cpu", 7, "gpu")
-    assert 500 < plan.hubs[0].worker_rows_per_s < 1250
     assert plan.roles[1].cores == 1 + 7 * plan.hubs[0].required_worker_count
     assert any("with over 7 cores each" in warning for warning in plan.warnings)

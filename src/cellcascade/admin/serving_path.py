@@ -9,7 +9,7 @@ from itertools import compress
 from typing import NamedTuple
 
 from cellcascade.config.fleet import Tower
-from cellcascade.link.datagram.schedule import PathState, compute_poll_interval_s, plan_schedule
+from cellcascade.link.datagram.schedule import MAX_TICK_S, PathState, compute_poll_interval_s, plan_schedule
 from cellcascade.model.serving.cost import ModelCost
 from cellcascade.protocol.labelling import FALLBACK_AGE_NS
 
@@ -25,6 +25,9 @@ _MAX_LOSS_WITHOUT_COPIES = 0.0002
 _COPY_SLACK_SHARE = 0.25
 _TAIL_DEVIATIONS = 3.1
 """The 99.9th percentile of a normal distribution."""
+
+_FULL_CALL_LOAD = 0.75
+"""A threaded model is 99.9% on time at this share of its rate in calls of half of the mean slack."""
 
 _COLD_CALL_FACTOR = 2.2
 """After a sleep, the weights have left the caches in which a timing loop keeps them."""
@@ -57,9 +60,9 @@ def _compute_slack_s(tower: Tower) -> float:
 
 def can_escalate(tower: Tower, hub_cost: ModelCost, thread_count: int) -> bool:
     """Return whether a row has time for the call in progress and for its own."""
-    return _compute_hub_slack_s(tower) >= 2.5 * (
-        _compute_fixed_s(_add_margin(hub_cost, thread_count)) + 2 * hub_cost.row_s
-    )
+    if thread_count > 1:
+        return _compute_hub_slack_s(tower) >= 2 * (_compute_fixed_s(hub_cost) + 2 * hub_cost.row_s)
+    return _compute_hub_slack_s(tower) >= 2.5 * (_compute_fixed_s(_add_margin(hub_cost)) + 2 * hub_cost.row_s)
 
 
 def sum_demand(towers: Sequence[Tower], escalation_share: float, hub_cost: ModelCost, thread_count: int) -> Demand:
@@ -91,7 +94,10 @@ def predict_worker_rows_per_s(demand: Demand, cost: ModelCost, thread_count: int
     """
     if not demand.rows_per_s:
         return 0.0
-    cost = _add_margin(cost, thread_count)
+    if thread_count > 1:  # The fixed cost dominates. The timing is a typical one, and needs no margin.
+        row_share = 1 - _compute_fixed_s(cost) / ((demand.hub_slack_s + MAX_TICK_S / 2) / 2)
+        return _FULL_CALL_LOAD * max(row_share, 0) / _compute_row_s(demand, cost)
+    cost = _add_margin(cost)
     fixed_s, row_s = _compute_fixed_s(cost), _compute_row_s(demand, cost)
     batch_s = row_s * demand.rows_per_s / demand.batches_per_s
     for percent in range(90, 0, -1):
@@ -117,9 +123,7 @@ def predict_hub_cores(demand: Demand, cost: ModelCost, worker_counts: Sequence[i
     )
 
 
-def _add_margin(cost: ModelCost, thread_count: int) -> ModelCost:
-    if thread_count > 1:  # Its timing is a typical one, with busy cores.
-        return cost
+def _add_margin(cost: ModelCost) -> ModelCost:
     return ModelCost(_SLOW_FIXED_FACTOR * cost.fixed_s, _SLOW_ROW_FACTOR * cost.row_s)
 
 

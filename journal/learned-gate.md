@@ -49,7 +49,7 @@ then gain on every row. On the traces it is the worst learned rule, and its two 
 
 A score per action makes the confidence jump where two actions tie, and there float32 rounding decides the action. The checker and a replay could then not
 reproduce the confidence. The action's score therefore fades out towards a tie: below a margin of 0.1 that costs 2 points on the simulator, below 0.25 2.4, and below 1 it costs 5.
-Exponents from 2 to 6 and ridges from 30 to 300 differed by at most 1 point there. Adding a fifth of the regret in proportion to the margin gained up to 3 points of
+Exponents from 2 to 6 and ridges from 30 to 300 differed by under 2 points there. Adding a fifth of the regret in proportion to the margin gained up to 3 points of
 expected regret on the traces.
 
 ### Held-out days, looked at once

@@ -100,3 +100,19 @@ def test_download_advances_while_escalations_overload_a_slow_link():
     link.start_download()
     link.apply_load(600, 15)
     assert link.synced_bytes > 0
+
+
+@pytest.mark.parametrize("rate_mbps", [0.7, 1.0])
+def test_fade_during_a_download_costs_only_the_rows_behind_the_fragments_in_flight(rate_mbps):
+    miss_count = 0
+    for seed in range(4):
+        link = VirtualLink(round_trip_ms=22, jitter_ms=1, seed=seed)
+        link.start_download()
+        link.apply_load(50, 1.5)
+        link.change_link(rate_mbps=rate_mbps)
+        for _ in range(50):
+            link.add_rows(1)
+            link.advance_time(0.02)
+        miss_count += round(link.row_count * (1 - link.measure_on_time_share()))
+        assert link.scheduler.model.rate_bytes_per_s == pytest.approx(125_000 * rate_mbps, rel=0.2)
+    assert miss_count <= 4 * 3

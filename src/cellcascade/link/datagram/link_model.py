@@ -9,6 +9,7 @@ import math
 from collections import deque
 
 from cellcascade.link.budget.buckets import TrafficClass
+from cellcascade.link.datagram.delivery_rate import DeliveryRateMeter
 from cellcascade.link.datagram.flow import Exchange, Flow
 
 RATE_TIME_CONSTANT_S = 0.1
@@ -17,8 +18,6 @@ RATE_DRIFT_GAIN, TARGET_RESIDUAL_SHARE = 0.12, 0.85
 """Without corrections, the rate drifts until responses are as late as the mean jitter. So it rises after a fade."""
 RATE_REGRESSION_GAIN = 0.05
 """The step of a least-squares filter: the residual is independent of the exchange's size only at the true rate."""
-FADE_GROWTH_COUNT = 3
-"""A stall or a longer route lengthens the round trip at most once per direction, and a fade with every packet."""
 MIN_RATE_SHARE, MAX_RATE_SHARE = 1 / 32, 16
 PING_INTERVAL_S, FAST_PING_INTERVAL_S = 1.0, 0.1
 """A longer route and a standing queue look alike. A ping on a drained link tells them apart, as BBR's ProbeRTT does."""
@@ -43,11 +42,12 @@ class LinkModel:
         self.ping_due_s = math.inf
         self._pending: deque[Exchange] = deque(maxlen=MAX_PENDING_COUNT)
         self._jitter_sample_count = 4
-        self._excess_s = self._link_time_s = self._residual_s = 0.0
-        """Of the previous response: its round trip above the minimum, its transmission time, and its jitter."""
-        self._request_time_s = 0.0
-        self._growth_count = 0
-        """The consecutive responses whose round trip exceeded the previous one by more than jitter explains."""
+        self._link_time_s = self._request_time_s = self._residual_s = 0.0
+        """Of the previous response: the transmission time of its exchange and of its request, and its jitter."""
+        self._is_late = False
+        """Whether the previous response was later than jitter explains. A row alone may have waited on the uplink."""
+        self._meter: DeliveryRateMeter | None = None
+        """Set while every response has waited in a queue."""
         self._min_exchange_bytes = math.inf
         self._ping_excesses_s: deque[float] = deque(maxlen=PING_COUNT)
         self._pinged_s = -math.inf
@@ -67,16 +67,17 @@ class LinkModel:
         """Return the time before which traffic that saturates the link must not send."""
         return self.downlink_idle_s + self._get_pause_s() if now_s >= self.ping_due_s else -math.inf
 
-    def is_stalled(self, now_s: float) -> bool:
-        """Return whether two consecutive responses are overdue. After a fade, that precedes any correction."""
-        overdue_count = 0
+    def is_stalled(self, has_rows: bool, now_s: float) -> bool:
+        """Return whether the next fragment is overdue, or follows a late response. Either is the first sign of a fade.
+
+        Without rows to protect, the delays of the hub and of the link may add up.
+        """
         for exchange in self._pending:
-            if exchange.traffic_class is not TrafficClass.CONTROL:
-                flow = exchange.flow
-                if now_s < exchange.finish_s + flow.min_round_trip_s + flow.delay.get_bound_s() + self.jitter_bound_s:
-                    break
-                overdue_count += 1
-        return overdue_count >= 2
+            if exchange.traffic_class is TrafficClass.SYNC:
+                bounds_s = exchange.flow.delay.get_bound_s(), self.jitter_bound_s
+                margin_s = max(bounds_s) if has_rows else sum(bounds_s)
+                return self._is_late or now_s >= exchange.finish_s + exchange.flow.min_round_trip_s + margin_s
+        return False
 
     def start_ping(self, flow: Flow, now_s: float) -> bool:
         """Return whether a ping must precede the next request of `flow`. Traffic without a pause is not saturating."""
@@ -138,23 +139,23 @@ class LinkModel:
         request_time_s, response_time_s = exchange.request_bytes / uplink_rate, response_bytes / rate
         link_time_s, correction_s = request_time_s + response_time_s, error_s - residual_s
         packet_time_s = max(request_time_s, response_time_s)
-        has_grown = excess_s > self._excess_s + bound_s / 2 + max(link_time_s - self._link_time_s, 0)
-        is_small_follower = correction_s > 0 and link_time_s < self._link_time_s / 2
-        if has_grown or not is_small_follower:  # A small packet in the queue behind a large one adds no delay.
-            self._growth_count = self._growth_count + 1 if has_grown else 0
         is_uplink, budget = self._record_direction(exchange), self.budget_bytes_per_s
         own_rate, step_s = uplink_rate if is_uplink else rate, link_time_s - self._link_time_s
         if self._has_two_rates(exchange.sent_s):  # Only the time in its own direction depends on `own_rate`.
             request_step_s = request_time_s - self._request_time_s
             step_s = request_step_s if is_uplink else step_s - request_step_s
         self._request_time_s = request_time_s
-        if has_grown and self._growth_count >= FADE_GROWTH_COUNT and correction_s > 0:
-            factor = 1 / math.sqrt(1 + min(excess_s - self._excess_s, correction_s) / packet_time_s)
+        own_rate *= self._compute_rate_factor(residual_s, correction_s, step_s, packet_time_s, own_rate)
+        if (queue_s := excess_s + min_time_s - link_time_s) < bound_s:
+            self._meter = None
+        elif self._meter is None:
+            self._meter = DeliveryRateMeter(exchange.arrival_s, queue_s)
         else:
-            factor = self._compute_rate_factor(residual_s, correction_s, step_s, packet_time_s, own_rate)
-        own_rate = min(max(factor * own_rate, MIN_RATE_SHARE * budget), MAX_RATE_SHARE * budget)
+            own_rate = min(own_rate, self._meter.measure_rate(exchange, response_bytes, queue_s, bound_s / 2))
+        own_rate = min(max(own_rate, MIN_RATE_SHARE * budget), MAX_RATE_SHARE * budget)
         self._set_rate(own_rate, is_uplink, exchange.sent_s)
-        self._excess_s, self._link_time_s, self._residual_s = excess_s, link_time_s, residual_s
+        self._is_late = correction_s > (0 if self._is_late or exchange.traffic_class is TrafficClass.SYNC else bound_s)
+        self._link_time_s, self._residual_s = link_time_s, residual_s
         if correction_s > bound_s or rate < 0.9 * budget:
             interval_s = FAST_PING_INTERVAL_S if correction_s > bound_s else PING_INTERVAL_S
             self.ping_due_s = min(self.ping_due_s, max(self._pinged_s + interval_s, exchange.sent_s))

@@ -143,7 +143,7 @@ class LinkScheduler:
     def get_transfer_time_s(self, now_s: float, ahead_s: float) -> float:
         """Return when the next fragment of a call may be sent: `ahead_s` before the link is idle."""
         idle_s = max(self.model.downlink_idle_s, self.losses.policed_until_s)
-        if idle_s - ahead_s <= now_s and self.model.is_stalled(now_s):
+        if idle_s - ahead_s <= now_s and self.model.is_stalled(self._has_recent_rows(now_s), now_s):
             idle_s = now_s + 2 * ahead_s
         return max(min(idle_s - ahead_s, self.transfer_due_s), self.model.get_drain_end_s(now_s))
 
@@ -159,10 +159,12 @@ class LinkScheduler:
         """Return how many bytes of fragments the hub may have queued before it refuses another, or 0 for any number."""
         if now_s < self._bursty_until_s:
             return 0
-        escalating_until_s = max(self._escalating_until_s, (self.sibling or self)._escalating_until_s)
-        fragment_count = 1 if now_s < escalating_until_s else IDLE_BACKLOG_FRAGMENT_COUNT
+        fragment_count = 1 if self._has_recent_rows(now_s) else IDLE_BACKLOG_FRAGMENT_COUNT
         size_bytes = fragment_count * self.fragment_time_s * self.model.rate_bytes_per_s
         return math.ceil(size_bytes) if size_bytes <= MAX_BACKLOG_LIMIT else 0
+
+    def _has_recent_rows(self, now_s: float) -> bool:
+        return now_s < self._escalating_until_s or (self.sibling is not None and self.sibling.is_escalating(now_s))
 
     def record_escalation_demand(self, wire_bytes: int, now_s: float) -> None:
         if now_s >= self._escalating_until_s:

@@ -16,6 +16,8 @@ _POLICED_RATE_GROWTH = 1.02
 _MAX_WINDOW_S = 100.0
 """A policed rate expires if it has not been tested for this long."""
 _BLACK_HOLE_LOSS_COUNT = 8
+_BURST_TIME_S, _MIN_BURST_SHARE, _BURST_SAMPLE_COUNT = 0.005, 0.25, 100
+"""A link has bursts unless it repeats fewer than that share of the losses that bursts of that mean length would."""
 
 
 class LossMonitor:
@@ -29,6 +31,10 @@ class LossMonitor:
         self._unsettled: deque[Exchange] = deque()
         self.lost_count, self.exchange_count = 0.0, 20.0
         self._random_loss = self._loss_before_reduction = 0.0
+        self._repeated_count = self._expected_repeated_count = 0.0
+        """The losses that directly followed a first loss, and the number that bursts would have caused."""
+        self._first_loss_s: float | None = None
+        self._is_previous_lost = False
         self._start_window(-math.inf)
 
     def get_loss_rate(self) -> float:
@@ -40,6 +46,10 @@ class LossMonitor:
 
     def has_random_loss(self) -> bool:
         return self.lost_count > 1 and self.policed_bytes_per_s == math.inf
+
+    def has_independent_loss(self) -> bool:
+        """Return whether the link has random loss, and enough of it has shown that it does not come in bursts."""
+        return self._repeated_count + 1 < _MIN_BURST_SHARE * self._expected_repeated_count and self.has_random_loss()
 
     def record_request(self, exchange: Exchange) -> None:
         self._unsettled.append(exchange)
@@ -56,7 +66,9 @@ class LossMonitor:
         while unsettled and unsettled[0].sent_s < now_s - _SETTLING_TIME_S:
             exchange = unsettled.popleft()
             flow = exchange.flow
-            if exchange.arrival_s == math.inf:
+            if (is_lost := exchange.arrival_s == math.inf) or self._is_previous_lost:
+                self._record_loss_pair(exchange.sent_s, is_lost)
+            if is_lost:
                 flow.loss_run_length += 1
                 continue
             lost_count: float = flow.loss_run_length * (flow.loss_run_length <= _MAX_LOSS_RUN)
@@ -73,6 +85,18 @@ class LossMonitor:
                 self._window_count += lost_count + 1
                 if self._window_count >= _WINDOW_SAMPLE_COUNT:
                     self._finish_window(exchange.sent_s, now_s)
+
+    def _record_loss_pair(self, sent_s: float, is_lost: bool) -> None:
+        """Only the second exchange of a run counts, so that an outage is one sample."""
+        if self._first_loss_s is not None:
+            decay, burst_probability = (
+                1 - 1 / _BURST_SAMPLE_COUNT,
+                math.exp((self._first_loss_s - sent_s) / _BURST_TIME_S),
+            )
+            if burst_probability > _MIN_BURST_SHARE / 2:
+                self._repeated_count = decay * self._repeated_count + (1 if is_lost else 0)
+                self._expected_repeated_count = decay * self._expected_repeated_count + burst_probability
+        self._first_loss_s, self._is_previous_lost = None if self._is_previous_lost else sent_s, is_lost
 
     def _start_window(self, start_s: float) -> None:
         self._window_start_s = start_s

@@ -14,6 +14,8 @@ HOST_TIME_S = 0.001
 _BATCHING_SHARE, _MAX_BATCHING_SHARE, _FRAGMENT_SHARE = 1 / 6, 0.4, 1 / 3
 _LOSSY_TICK_SHARE = 2 / 3
 """A shorter tick leaves more time between the first and the last attempt, so that fewer bursts cover both."""
+_COPY_SLACK_S, _MAX_COPY_SLACK_S = 0.018, 0.028
+"""Copies against independent loss need only the first. From the second on, a retry can replace them."""
 _RETRY_SLACK_S = 0.032
 """Enough for a retry on a short link. Batching may use all slack beyond it."""
 _MIN_FRAGMENT_TIME_S = 0.004
@@ -37,6 +39,7 @@ class PathState(NamedTuple):
     slack_s: float
     loss_rate: float
     has_random_loss: bool
+    has_independent_loss: bool
     host_delay_s: float
     """What a row usually waits beyond this schedule: for both models, and behind other work of both hosts."""
     hub_interval_s: float
@@ -55,8 +58,11 @@ def plan_schedule(path: PathState) -> Schedule:
     batching_s = _compute_batching_time_s(slack_s)
     link_interval_s = min(path.link_interval_s, _MAX_BATCHING_SHARE * (path.slack_s - 2 * path.host_delay_s))
     attempt_count = min(math.ceil(math.log(_TARGET_MISS_RATE, min(path.loss_rate, 0.5))), _MAX_ATTEMPT_COUNT)
-    is_lossy = path.has_random_loss and attempt_count > 2
-    min_tick_s = max(_LOSSY_TICK_SHARE * batching_s, HOST_TIME_S) if is_lossy else batching_s
+    min_tick_s = batching_s
+    if path.has_independent_loss and slack_s < _MAX_COPY_SLACK_S:
+        min_tick_s = max(batching_s, slack_s - _COPY_SLACK_S)
+    elif path.has_random_loss and attempt_count > 2 and not path.has_independent_loss:
+        min_tick_s = max(_LOSSY_TICK_SHARE * batching_s, HOST_TIME_S)
     tick_s = min(max(min_tick_s, link_interval_s), MAX_TICK_S)
     max_interval_s = max(_compute_batching_time_s(path.slack_s), path.is_rate_limited * _MAX_BATCHING_SHARE * slack_s)
     send_interval_s = max(tick_s, link_interval_s, min(path.hub_interval_s, max_interval_s))

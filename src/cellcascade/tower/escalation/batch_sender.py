@@ -239,6 +239,9 @@ class BatchSender:
         if overdue_s - 3 * HOST_TIME_S <= retry_s:
             batch.is_timed = True
             batch.next_attempt_s = batch.earliest_attempt_s = max(retry_s, now_s + HOST_TIME_S)
+        elif self._scheduler.losses.has_independent_loss():  # Any later datagram can carry the copy.
+            batch.next_attempt_s = max(retry_s, now_s + HOST_TIME_S)
+            batch.earliest_attempt_s = now_s
         else:
             interval_s = max((batch.last_attempt_s - now_s) / count, HOST_TIME_S)
             if count == 1 and self._scheduler.losses.has_random_loss():  # A busy link saves the datagram's headers.

@@ -180,6 +180,7 @@ class Escalator:
             ROW_LIFETIME_S - latency_s - HOST_TIME_S,
             scheduler.losses.get_loss_rate(),
             scheduler.losses.has_random_loss(),
+            scheduler.losses.has_independent_loss(),
             self._tower_delay.get_bound_s() + max([worker.hold_s for worker in workers], default=0),
             max([worker.advice.send_interval_ms for worker in workers], default=0) / 1000,
             any(worker.advice.rate_limit for worker in workers),

@@ -80,6 +80,8 @@ class LinkScheduler:
         self.sync_call_count = 0
         self.transfer_due_s = now_s
         """When the next fragment may leave even on a busy link. It is in the future while a transfer advances."""
+        self.transfer_pause_end_s = -math.inf
+        """The escalator sets it, to keep fragments from delaying an answer that has no slack."""
         self.control_blocked_s = -math.inf
         """When a control call last had to wait for budget."""
         self.settings = settings
@@ -142,7 +144,7 @@ class LinkScheduler:
 
     def get_transfer_time_s(self, now_s: float, ahead_s: float) -> float:
         """Return when the next fragment of a call may be sent: `ahead_s` before the link is idle."""
-        idle_s = max(self.model.downlink_idle_s, self.losses.policed_until_s)
+        idle_s = max(self.model.downlink_idle_s, self.losses.policed_until_s, self.transfer_pause_end_s + ahead_s)
         if idle_s - ahead_s <= now_s and self.model.is_stalled(self._has_recent_rows(now_s), now_s):
             idle_s = now_s + 2 * ahead_s
         return max(min(idle_s - ahead_s, self.transfer_due_s), self.model.get_drain_end_s(now_s))

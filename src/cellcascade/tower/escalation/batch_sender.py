@@ -40,8 +40,12 @@ from cellcascade.tower.escalation.worker_selector import HubWorker, WorkerSelect
 _PROBE_LIFETIME_S = 0.2
 _SPAN_SHARE = 0.9
 """The longer copies are apart, the less a further millisecond gains against bursts, and the more against jitter."""
+_SAFE_COPY_SHARE, _LATE_COPY_DEVIATIONS = 0.8, 1.5
+"""The copy before the last leaves at this share of the span. The last can then risk being late, with this margin."""
+_TRANSFER_PAUSE_S = 0.003
+"""A fragment that is requested sooner after a last copy can overtake its answer."""
 _RESERVED_CREDIT_S = 0.04
-"""This much of the budget's burst is left to first transmissions."""
+"""This much of the budget's burst is left to first transmissions, and half of it to retries too."""
 _REFUSALS = {
     reason.value: reason
     for reason in (FallbackReason.HUB_OVERLOADED, FallbackReason.GENERATION_UNAVAILABLE, FallbackReason.TIMEOUT)
@@ -119,7 +123,8 @@ class BatchSender:
     def _list_targets(self, batch: Batch, usable: list[HubWorker], is_last: bool, now_s: float) -> list[HubWorker]:
         """Return the workers that may get the next attempt of `batch`. At most two of them compute it."""
         scheduler, primary = self._scheduler, batch.workers[0]
-        reserved_bytes = _RESERVED_CREDIT_S * scheduler.budget.rate_bytes_per_s + batch.request_bytes
+        reserved_s = _RESERVED_CREDIT_S / 2 if batch.overdue_s <= now_s else _RESERVED_CREDIT_S
+        reserved_bytes = reserved_s * scheduler.budget.rate_bytes_per_s + batch.request_bytes
         if (
             scheduler.get_escalation_credit_bytes(now_s) < reserved_bytes
             or scheduler.model.uplink_idle_s > now_s + 2 * scheduler.fragment_time_s
@@ -158,19 +163,22 @@ class BatchSender:
                 joined.workers
                 and max(joined.request_bytes, joined.response_bytes) <= self._scheduler.mtu.size_bytes
                 and batch.rows[0].model is datagram.batches[0].rows[0].model
-                and self._is_timely(joined, now_s)
+                and self._predict_arrival_s(joined, now_s) + joined.workers[0].flow.delay.mean_s < joined.expiry_s
             ):
                 datagrams[index] = joined
                 return True
-        if is_due and self._is_timely(datagram := _start_datagram(batch, workers), now_s):
-            datagrams.append(datagram)
-            return True
+        if is_due:  # In its own datagram, it is useful if its latest row may be on time.
+            datagram, delay = _start_datagram(batch, workers), workers[0].flow.delay
+            arrival_s = self._predict_arrival_s(datagram, now_s) + max(delay.mean_s - delay.deviation_s, 0)
+            if arrival_s < max(map(get_deadline_s, batch.rows)):
+                datagrams.append(datagram)
+                return True
         return False
 
-    def _is_timely(self, datagram: _Datagram, now_s: float) -> bool:
+    def _predict_arrival_s(self, datagram: _Datagram, now_s: float) -> float:
+        """Without the time in the hub."""
         finish_s = self._scheduler.model.predict_finish_s(datagram.request_bytes, datagram.response_bytes, now_s)
-        worker = datagram.workers[0]
-        return finish_s + worker.round_trip_s + worker.flow.delay.mean_s < datagram.expiry_s
+        return finish_s + datagram.workers[0].round_trip_s
 
     def _send_datagram(self, datagram: _Datagram, usable: list[HubWorker], now_s: float) -> None:
         worker, batches = self._selector.select_worker(datagram.workers), datagram.batches
@@ -183,6 +191,8 @@ class BatchSender:
                 self.retry_count += kind == COPY
             else:
                 self.copy_count += 1
+                if batch.is_timed and batch.remaining_attempt_count == 1:
+                    self._scheduler.transfer_pause_end_s = now_s + _TRANSFER_PAUSE_S
                 if worker is not batch.workers[0]:
                     kind, batch.workers = BACKUP, [batch.workers[0], worker]
             messages.append(Message(batch.message_id, kind, len(batch.rows), batch.body))
@@ -224,14 +234,13 @@ class BatchSender:
         return exchange
 
     def _schedule_attempt(self, batch: Batch, overdue_s: float, now_s: float) -> None:
-        """An attempt has been sent or skipped. Spread the remaining ones evenly, unless a retry would be in time."""
+        """An attempt has been sent or skipped. Plan the next one as a retry if that would be in time, or as a copy."""
         batch.remaining_attempt_count = count = batch.remaining_attempt_count - 1
         if count <= 0:
             batch.overdue_s = batch.earliest_attempt_s = batch.next_attempt_s = math.inf
             return
         if batch.last_attempt_s == math.inf:
-            link_time_s = (batch.request_bytes + batch.response_bytes) / self._scheduler.model.rate_bytes_per_s
-            slack_s = batch.expiry_s - now_s - batch.workers[0].round_trip_s - link_time_s
+            slack_s = self._compute_slack_s(batch, now_s)
             # A host that stalls often has a high bound. Back-to-back copies would share its stalls and loss bursts.
             batch.last_attempt_s = now_s + max(_SPAN_SHARE * (slack_s - self._delay.get_bound_s()), slack_s / 2)
         batch.overdue_s = overdue_s
@@ -243,16 +252,36 @@ class BatchSender:
             batch.next_attempt_s = max(retry_s, now_s + HOST_TIME_S)
             batch.earliest_attempt_s = now_s
         else:
-            interval_s = max((batch.last_attempt_s - now_s) / count, HOST_TIME_S)
-            if count == 1 and self._scheduler.losses.has_random_loss():  # A busy link saves the datagram's headers.
-                batch.is_timed |= self._utilization.is_below(EARLIER_COPY, now_s)
-            batch.next_attempt_s = now_s + interval_s
-            batch.earliest_attempt_s = now_s + interval_s * (1 if count == 1 else 0.6)
+            self._schedule_spaced_copy(batch, now_s)
+
+    def _schedule_spaced_copy(self, batch: Batch, now_s: float) -> None:
+        """A loss burst must cover the first attempt and the latest timely one, so each millisecond between them counts."""
+        count, has_loss = batch.remaining_attempt_count, self._scheduler.losses.has_random_loss()
+        share = _SAFE_COPY_SHARE if count == 2 and has_loss else 1 / count
+        interval_s = (batch.last_attempt_s - now_s) * share
+        if count == 1 and has_loss:
+            batch.is_timed |= self._utilization.is_below(EARLIER_COPY, now_s)  # A busy link saves a datagram's headers.
+            if len(batch.attempts) > 1:
+                margin_s = self._delay.mean_s + _LATE_COPY_DEVIATIONS * self._delay.deviation_s
+                interval_s = max(interval_s, self._compute_slack_s(batch, now_s) - margin_s)
+        interval_s = max(interval_s, HOST_TIME_S)
+        batch.next_attempt_s = now_s + interval_s
+        batch.earliest_attempt_s = now_s + interval_s * (1 if count == 1 else max(share, 0.6))
+
+    def _compute_slack_s(self, batch: Batch, now_s: float) -> float:
+        link_time_s = (batch.request_bytes + batch.response_bytes) / self._scheduler.model.rate_bytes_per_s
+        return batch.expiry_s - now_s - batch.workers[0].round_trip_s - link_time_s
 
     def _skip_attempt(self, batch: Batch, now_s: float) -> None:
         if batch.refusal and all(exchange.arrival_s < math.inf for _, exchange in batch.attempts):
             self._delivery.release_refused_rows(batch, now_s)
             self.batches.remove(batch)
+        elif batch.remaining_attempt_count == 1 and now_s < batch.overdue_s < math.inf and len(batch.attempts) == 1:
+            # The link has had no room for a copy. A retry is rare, and soon after the usual delay it saves some rows.
+            worker, exchange = batch.attempts[0]
+            delay_s = worker.round_trip_s + worker.flow.delay.mean_s + worker.flow.delay.deviation_s
+            batch.overdue_s = max(exchange.finish_s + delay_s, now_s + HOST_TIME_S / 2)
+            batch.next_attempt_s = batch.earliest_attempt_s = math.inf
         else:
             self._schedule_attempt(batch, batch.overdue_s if batch.overdue_s > now_s else math.inf, now_s)
 

@@ -14,8 +14,8 @@ HOST_TIME_S = 0.001
 _BATCHING_SHARE, _MAX_BATCHING_SHARE, _FRAGMENT_SHARE = 1 / 6, 0.4, 1 / 3
 _LOSSY_TICK_SHARE = 2 / 3
 """A shorter tick leaves more time between the first and the last attempt, so that fewer bursts cover both."""
-_COPY_SLACK_S, _MAX_COPY_SLACK_S = 0.018, 0.028
-"""Copies against independent loss need only the first. From the second on, a retry can replace them."""
+_COPY_SLACK_S, _MAX_COPY_SLACK_S = 0.014, 0.028
+"""Copies against independent loss need only the first, and the jitter. From the second on, a retry can replace them."""
 _RETRY_SLACK_S = 0.032
 """Enough for a retry on a short link. Batching may use all slack beyond it."""
 _MIN_FRAGMENT_TIME_S = 0.004
@@ -40,6 +40,7 @@ class PathState(NamedTuple):
     loss_rate: float
     has_random_loss: bool
     has_independent_loss: bool
+    jitter_s: float
     host_delay_s: float
     """What a row usually waits beyond this schedule: for both models, and behind other work of both hosts."""
     hub_interval_s: float
@@ -60,7 +61,7 @@ def plan_schedule(path: PathState) -> Schedule:
     attempt_count = min(math.ceil(math.log(_TARGET_MISS_RATE, min(path.loss_rate, 0.5))), _MAX_ATTEMPT_COUNT)
     min_tick_s = batching_s
     if path.has_independent_loss and slack_s < _MAX_COPY_SLACK_S:
-        min_tick_s = max(batching_s, slack_s - _COPY_SLACK_S)
+        min_tick_s = max(batching_s, slack_s - _COPY_SLACK_S - path.jitter_s)
     elif path.has_random_loss and attempt_count > 2 and not path.has_independent_loss:
         min_tick_s = max(_LOSSY_TICK_SHARE * batching_s, HOST_TIME_S)
     tick_s = min(max(min_tick_s, link_interval_s), MAX_TICK_S)

@@ -248,9 +248,12 @@ class BatchSender:
         if overdue_s - 3 * HOST_TIME_S <= retry_s:
             batch.is_timed = True
             batch.next_attempt_s = batch.earliest_attempt_s = max(retry_s, now_s + HOST_TIME_S)
-        elif self._scheduler.losses.has_independent_loss():  # Any later datagram can carry the copy.
-            batch.next_attempt_s = max(retry_s, now_s + HOST_TIME_S)
-            batch.earliest_attempt_s = now_s
+        elif self._scheduler.losses.has_independent_loss():  # Nearly any later datagram can carry the copy.
+            interval_s = max((batch.last_attempt_s - now_s) / count, HOST_TIME_S)
+            batch.next_attempt_s, batch.earliest_attempt_s = (
+                now_s + interval_s,
+                now_s + min(interval_s, 3 * HOST_TIME_S),
+            )
         else:
             self._schedule_spaced_copy(batch, now_s)
 

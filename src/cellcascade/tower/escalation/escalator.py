@@ -181,6 +181,7 @@ class Escalator:
             scheduler.losses.get_loss_rate(),
             scheduler.losses.has_random_loss(),
             scheduler.losses.has_independent_loss(),
+            scheduler.model.jitter_bound_s,
             self._tower_delay.get_bound_s() + max([worker.hold_s for worker in workers], default=0),
             max([worker.advice.send_interval_ms for worker in workers], default=0) / 1000,
             any(worker.advice.rate_limit for worker in workers),

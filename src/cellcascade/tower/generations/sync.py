@@ -19,7 +19,7 @@ from cellcascade.generation.manifest import Manifest, ModelRef, Signed
 from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs
 from cellcascade.generation.model_store import copy_model, list_model_blobs, read_model, save_model
 from cellcascade.generation.signing import decode_signed
-from cellcascade.generation.transfer import BlobUnavailableError, PeerSource
+from cellcascade.generation.transfer import BlobUnavailableError
 from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Transport, UnreachableError
@@ -31,6 +31,7 @@ from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 from cellcascade.storage.disk import Disk
 from cellcascade.tower.generations.disk_queue import DiskQueue, QueuedManifestStore
+from cellcascade.tower.generations.machine_source import MachineSource
 from cellcascade.tower.generations.parent import ParentSelector
 from cellcascade.tower.generations.poller import HubPoller
 from cellcascade.tower.generations.recorder import ActivationRecorder
@@ -63,6 +64,7 @@ class TowerGenerationSync:
         """Separate, because a garbage collection also waits for the background process."""
         self._store = QueuedManifestStore(context.disk, keyring, self._writes)
         self._state = TowerGenerationState(context.node_id, self._store, context.has_persistent_watermark)
+        self._state.get_remaining_bytes = lambda: self._fetcher.remaining_bytes
         self._hubs = ParentSelector()
         self._recorder = ActivationRecorder(context, transport, self._hubs)
         self._poller = HubPoller(
@@ -124,8 +126,19 @@ class TowerGenerationSync:
         baseline, predecessor = map(self._store.manifests.get, (number or 0, previous))
         if baseline is None or (predecessor and predecessor.content_hash == baseline.content_hash):
             return None
-        spec_ref = baseline.tower.spec
-        return baseline, self._recent_models.get(spec_ref) or await run_job(copy_model, self._blobs, spec_ref)
+        return baseline, await self.read_model(baseline)
+
+    def get_shadow(self) -> Manifest | None:
+        return self._store.manifests.get(self._state.get_downloaded_shadow())
+
+    async def read_model(self, manifest: Manifest) -> Model:
+        try:
+            spec_ref = manifest.tower.spec
+            return self._recent_models.get(spec_ref) or await run_job(copy_model, self._blobs, spec_ref)
+        except MissingBlobError:
+            if manifest is self.get_shadow():
+                self._state.handle_model_loss(manifest.number)
+            raise
 
     async def _read_stored_activations(self) -> None:
         self._watermark_number = self._watermark_number or await self._read_activation(self._context.watermark)
@@ -226,7 +239,7 @@ class TowerGenerationSync:
             return
         parent = self._hubs.get_parent()
         machine_ids = self._context.random.sample(parent.machine_ids, len(parent.machine_ids))
-        source = PeerSource(self._transport, machine_ids, parent.unreachable_ids)
+        source = MachineSource(self._transport, machine_ids, parent.unreachable_ids)
 
         async def fetch_model() -> None:
             await self._find_held_models()

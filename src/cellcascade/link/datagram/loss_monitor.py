@@ -12,6 +12,7 @@ _MAX_LOSS_RUN = 3
 _LOSS_SAMPLE_COUNT, _WINDOW_SAMPLE_COUNT = 2000, 100
 _CONGESTION_LOSS = 0.2
 """A window that loses this much more than the link's random loss indicates a policer. Half as much confirms one."""
+_MAX_LIGHT_LOSS = 0.07
 _POLICED_RATE_GROWTH = 1.02
 _MAX_WINDOW_S = 100.0
 """A policed rate expires if it has not been tested for this long."""
@@ -47,9 +48,13 @@ class LossMonitor:
     def has_random_loss(self) -> bool:
         return self.lost_count > 1 and self.policed_bytes_per_s == math.inf
 
+    def has_light_loss(self) -> bool:
+        """Return whether the link has random loss that is too light to come from a policer that is still undetected."""
+        return 1 < self.lost_count < _MAX_LIGHT_LOSS * self.exchange_count and self.policed_bytes_per_s == math.inf
+
     def has_independent_loss(self) -> bool:
-        """Return whether the link has random loss, and enough of it has shown that it does not come in bursts."""
-        return self._repeated_count + 1 < _MIN_BURST_SHARE * self._expected_repeated_count and self.has_random_loss()
+        """Return whether the link has light loss, and enough of it has shown that it does not come in bursts."""
+        return self._repeated_count + 1 < _MIN_BURST_SHARE * self._expected_repeated_count and self.has_light_loss()
 
     def record_request(self, exchange: Exchange) -> None:
         self._unsettled.append(exchange)

@@ -123,7 +123,8 @@ class BatchSender:
     def _list_targets(self, batch: Batch, usable: list[HubWorker], is_last: bool, now_s: float) -> list[HubWorker]:
         """Return the workers that may get the next attempt of `batch`. At most two of them compute it."""
         scheduler, primary = self._scheduler, batch.workers[0]
-        reserved_s = _RESERVED_CREDIT_S / 2 if batch.overdue_s <= now_s else _RESERVED_CREDIT_S
+        is_retry = batch.overdue_s <= now_s and scheduler.losses.has_light_loss()
+        reserved_s = _RESERVED_CREDIT_S / 2 if is_retry else _RESERVED_CREDIT_S
         reserved_bytes = reserved_s * scheduler.budget.rate_bytes_per_s + batch.request_bytes
         if (
             scheduler.get_escalation_credit_bytes(now_s) < reserved_bytes
@@ -163,22 +164,24 @@ class BatchSender:
                 joined.workers
                 and max(joined.request_bytes, joined.response_bytes) <= self._scheduler.mtu.size_bytes
                 and batch.rows[0].model is datagram.batches[0].rows[0].model
-                and self._predict_arrival_s(joined, now_s) + joined.workers[0].flow.delay.mean_s < joined.expiry_s
+                and self._predict_arrival_s(joined, now_s) < joined.expiry_s
             ):
                 datagrams[index] = joined
                 return True
-        if is_due:  # In its own datagram, it is useful if its latest row may be on time.
-            datagram, delay = _start_datagram(batch, workers), workers[0].flow.delay
-            arrival_s = self._predict_arrival_s(datagram, now_s) + max(delay.mean_s - delay.deviation_s, 0)
-            if arrival_s < max(map(get_deadline_s, batch.rows)):
-                datagrams.append(datagram)
-                return True
-        return False
+        if not is_due:
+            return False
+        datagram, delay = _start_datagram(batch, workers), workers[0].flow.delay
+        limit_s = batch.expiry_s
+        if self._scheduler.losses.has_light_loss():  # It is then worth sending if its latest row may be on time.
+            limit_s = max(map(get_deadline_s, batch.rows)) + min(delay.deviation_s, delay.mean_s)
+        if is_timely := self._predict_arrival_s(datagram, now_s) < limit_s:
+            datagrams.append(datagram)
+        return is_timely
 
     def _predict_arrival_s(self, datagram: _Datagram, now_s: float) -> float:
-        """Without the time in the hub."""
         finish_s = self._scheduler.model.predict_finish_s(datagram.request_bytes, datagram.response_bytes, now_s)
-        return finish_s + datagram.workers[0].round_trip_s
+        worker = datagram.workers[0]
+        return finish_s + worker.round_trip_s + worker.flow.delay.mean_s
 
     def _send_datagram(self, datagram: _Datagram, usable: list[HubWorker], now_s: float) -> None:
         worker, batches = self._selector.select_worker(datagram.workers), datagram.batches
@@ -191,7 +194,7 @@ class BatchSender:
                 self.retry_count += kind == COPY
             else:
                 self.copy_count += 1
-                if batch.is_timed and batch.remaining_attempt_count == 1:
+                if batch.is_timed and batch.remaining_attempt_count == 1 and self._scheduler.losses.has_light_loss():
                     self._scheduler.transfer_pause_end_s = now_s + _TRANSFER_PAUSE_S
                 if worker is not batch.workers[0]:
                     kind, batch.workers = BACKUP, [batch.workers[0], worker]
@@ -259,7 +262,7 @@ class BatchSender:
 
     def _schedule_spaced_copy(self, batch: Batch, now_s: float) -> None:
         """A loss burst must cover the first attempt and the latest timely one, so each millisecond between them counts."""
-        count, has_loss = batch.remaining_attempt_count, self._scheduler.losses.has_random_loss()
+        count, has_loss = batch.remaining_attempt_count, self._scheduler.losses.has_light_loss()
         share = _SAFE_COPY_SHARE if count == 2 and has_loss else 1 / count
         interval_s = (batch.last_attempt_s - now_s) * share
         if count == 1 and has_loss:
@@ -276,10 +279,11 @@ class BatchSender:
         return batch.expiry_s - now_s - batch.workers[0].round_trip_s - link_time_s
 
     def _skip_attempt(self, batch: Batch, now_s: float) -> None:
+        has_no_copy = batch.remaining_attempt_count == 1 and len(batch.attempts) == 1
         if batch.refusal and all(exchange.arrival_s < math.inf for _, exchange in batch.attempts):
             self._delivery.release_refused_rows(batch, now_s)
             self.batches.remove(batch)
-        elif batch.remaining_attempt_count == 1 and now_s < batch.overdue_s < math.inf and len(batch.attempts) == 1:
+        elif has_no_copy and now_s < batch.overdue_s < math.inf and self._scheduler.losses.has_light_loss():
             # The link has had no room for a copy. A retry is rare, and soon after the usual delay it saves some rows.
             worker, exchange = batch.attempts[0]
             delay_s = worker.round_trip_s + worker.flow.delay.mean_s + worker.flow.delay.deviation_s

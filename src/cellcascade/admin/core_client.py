@@ -152,18 +152,28 @@ class CoreClient:
         return (await self._run_command(messages.ROLL_BACK, request, timeout_s)).generation
 
     async def promote_import(
-        self, selector: str = "", *, is_held: bool = False, on_wait: Callable[[], None] = lambda: None
+        self,
+        selector: str = "",
+        *,
+        is_held: bool = False,
+        first_generation: int = 0,
+        on_wait: Callable[[], None] = lambda: None,
     ) -> int:
-        """Start the next wave once the last has passed, or the trial of a shadow. Return the generation in trial."""
+        """Start the next wave once the last has passed, or the trial of a shadow. Return the generation in trial.
+
+        `first_generation` names the rollout. By default, it is the open one.
+        """
         await self.list_generations(1)  # Unlike `get_status`, this waits for a recovering core.
         status = await self.get_status()
         if not (status.rollout and status.release and (rollout := status.release.rollout)):
             raise InputError("no import is held or in a shadow run; `cellcascade generations` shows the verdicts")
-        request = messages.PromoteRequest(secrets.token_hex(16), rollout.first_generation, selector, is_held)
-        while not (generation := (await self.call_leader(messages.PROMOTE, request)).generation):
+        request = messages.PromoteRequest(
+            secrets.token_hex(16), first_generation or rollout.first_generation, selector, is_held
+        )
+        timeout_s = DEFAULT_TIMEOUT_S / 2 if rollout.is_shadow else CALL_TIMEOUT_S  # The site reads a shadow's models.
+        while not (generation := (await self.call_leader(messages.PROMOTE, request, timeout_s)).generation):
             on_wait()
-        await self._confirm_command(Confirmation(request.request_id, awaits_import=True))
-        return generation
+        return await self._confirm_command(Confirmation(request.request_id, awaits_import=True)) or generation
 
     async def end_shadow_run(self) -> None:
         await self._run_command(messages.END_SHADOW, messages.EndShadowRequest(secrets.token_hex(16)))
@@ -255,8 +265,8 @@ class CoreClient:
         if progress:
             progress(total_bytes, total_bytes)
         on_commit(generation)
-        await self._confirm_command(Confirmation(request.request_id, awaits_import=True), on_hub_progress)
-        return generation
+        confirmation = Confirmation(request.request_id, awaits_import=True)
+        return await self._confirm_command(confirmation, on_hub_progress) or generation
 
     async def set_validation_rows(self, data: bytes | None) -> None:
         """Make the encoded labelled rows in `data` the trusted validation set; None removes the set."""
@@ -349,7 +359,11 @@ class CoreClient:
         await self._confirm_command(Confirmation(request.request_id, is_rollback))
         return response
 
-    async def _confirm_command(self, confirmation: Confirmation, progress: ProgressCallback | None = None) -> None:
+    async def _confirm_command(
+        self, confirmation: Confirmation, progress: ProgressCallback | None = None
+    ) -> int | None:
+        """Return `ConfirmationProgress.generation`."""
+
         def request_confirmation(site_id: str) -> Awaitable[ConfirmationProgress]:
             return self.transport.call_method(site_id, CONFIRM_REQUEST, confirmation, CALL_TIMEOUT_S)
 
@@ -369,6 +383,7 @@ class CoreClient:
                 f"the command is committed, not yet stored by a quorum of hubs: {error}. It may not survive the "
                 "loss of the core's disks; see `cellcascade status` before you repeat it"
             ) from error
+        return response.generation
 
     async def run_on_leader(
         self, operation: Callable[[str], Awaitable[ResponseT]], timeout_s: float | None = None

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from cellcascade.hub.escalation import request_server
 from cellcascade.protocol.client import FallbackReason
 from cellcascade.protocol.escalation import Advice, Response, encode_payload
-from tests.link.virtual_link import VirtualLink
+from tests.link.virtual_link import TOWER_ID, VirtualLink
 
 
 def test_short_link_recovers_losses_with_retries_alone():
@@ -152,3 +152,38 @@ def test_arbitrary_response_gives_each_row_one_timely_decision(monkeypatch):
     indices = link.add_rows(2)
     link.advance_time(0.06)
     assert not link.tower.client.list_outcomes()["reason"][indices].any()
+
+
+def test_independent_loss_takes_fewer_datagrams_than_bursts_and_costs_no_row():
+    datagram_counts = []
+    for loss_burst_ms in (5, 0):
+        link = VirtualLink(round_trip_ms=24, jitter_ms=2, loss=0.01, loss_burst_ms=loss_burst_ms)
+        link.apply_load(400, 4)
+        link.traffic.clear()
+        indices = link.apply_load(400, 2)
+        assert link.scheduler.losses.has_independent_loss() == (loss_burst_ms == 0)
+        datagram_counts.append(len(link.traffic))
+    assert datagram_counts[1] < 0.65 * datagram_counts[0]
+    assert link.measure_on_time_share(indices) == 1
+
+
+def test_late_copy_outlasts_a_long_burst_during_a_download():
+    link = VirtualLink(round_trip_ms=29, loss=0.005, loss_burst_ms=5)
+    link.start_download()
+    link.apply_load(40, 6)
+    indices = []
+    for _ in range(30):
+        end_s = link.now_s + 0.017
+        link.fleet.network.filter_datagram = lambda source, _, datagram, end_s=end_s: (
+            source[0] != TOWER_ID or len(datagram) < 50 or link.now_s > end_s
+        )
+        indices += link.add_rows(1)
+        link.advance_time(0.06)
+        link.apply_load(40, 0.2)
+    assert link.measure_on_time_share(indices) > 0.6
+
+
+def test_batch_without_room_for_a_copy_is_retried_just_after_its_usual_delay():
+    link = VirtualLink(feature_count=160, round_trip_ms=18, loss=0.005)
+    link.apply_load(800, 2)
+    assert link.measure_on_time_share(link.apply_load(800, 6)) > 0.995

@@ -265,11 +265,11 @@ class BatchSender:
         count, has_loss = batch.remaining_attempt_count, self._scheduler.losses.has_light_loss()
         share = _SAFE_COPY_SHARE if count == 2 and has_loss else 1 / count
         interval_s = (batch.last_attempt_s - now_s) * share
-        if count == 1 and has_loss:
-            batch.is_timed |= self._utilization.is_below(EARLIER_COPY, now_s)  # A busy link saves a datagram's headers.
-            if len(batch.attempts) > 1:
-                margin_s = self._delay.mean_s + _LATE_COPY_DEVIATIONS * self._delay.deviation_s
-                interval_s = max(interval_s, self._compute_slack_s(batch, now_s) - margin_s)
+        if count == 1 and self._scheduler.losses.has_random_loss():  # A busy link saves the datagram's headers.
+            batch.is_timed |= self._utilization.is_below(EARLIER_COPY, now_s)
+        if count == 1 and has_loss and len(batch.attempts) > 1:
+            margin_s = self._delay.mean_s + _LATE_COPY_DEVIATIONS * self._delay.deviation_s
+            interval_s = max(interval_s, self._compute_slack_s(batch, now_s) - margin_s)
         interval_s = max(interval_s, HOST_TIME_S)
         batch.next_attempt_s = now_s + interval_s
         batch.earliest_attempt_s = now_s + interval_s * (1 if count == 1 else max(share, 0.6))

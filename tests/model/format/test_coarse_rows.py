@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from cellcascade.errors import InputError
-from cellcascade.model.format.answer_encoding import SHORT_ANSWER_BYTES, decode_short_answers, encode_short_answers
+from cellcascade.model.format.answer_encoding import decode_answers, encode_answers
 from cellcascade.model.format.row_encoding import EXACT_PRIORITY, RowCodec, fit_row_encoding
 from cellcascade.model.spec import CoarseEncoding, DecisionType, Gate
 
@@ -80,14 +80,16 @@ def test_levels_need_the_same_encoding_in_all_gates_and_its_width():
         RowCodec(create_gates(PRIORITIES[1:]), FEATURE_COUNT)
 
 
-def test_short_answers_keep_the_most_probable_class_and_each_failure():
+@pytest.mark.parametrize(("level", "row_bytes"), [(1, 128), (3, 24)])
+def test_short_answers_keep_the_most_probable_class_and_each_failure(level, row_bytes):
     probabilities = np.random.default_rng(0).dirichlet([0.05] * 64, 500).astype(np.float32)
     probabilities[1], probabilities[2], class_counts = np.nan, [0.5, 0, 0.25, 0.25] + [0] * 60, np.full(500, 64)
     class_counts[2] = 4
-    data = encode_short_answers(probabilities)
-    decoded = decode_short_answers(data, class_counts, 64)
-    assert len(data) == 500 * SHORT_ANSWER_BYTES and np.isnan(decoded[1]).all()
+    data = encode_answers(probabilities, level)
+    decoded = decode_answers(data, class_counts, 64, level)
+    assert len(data) == 500 * row_bytes and np.isnan(decoded[1]).all()
     np.testing.assert_allclose(decoded[2], probabilities[2], atol=5e-5)
     np.testing.assert_allclose(decoded[2:].sum(axis=1), 1, atol=1e-5)
     np.testing.assert_array_equal(decoded[2:].argmax(axis=1), probabilities[2:].argmax(axis=1))
-    assert (np.abs(decoded - probabilities)[2:].max(axis=1) <= np.sort(probabilities[2:])[:, -9] + 5e-5).all()
+    max_errors = np.sort(probabilities[2:])[:, -9] if level == 3 else 0
+    assert (np.abs(decoded - probabilities)[2:].max(axis=1) <= max_errors + 5e-5).all()

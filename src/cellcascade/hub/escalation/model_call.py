@@ -3,7 +3,7 @@
 import numpy as np
 
 from cellcascade.hub.escalation.requests import Computation, QueuedRequest
-from cellcascade.model.format.answer_encoding import SHORT_ANSWER_BYTES, encode_short_answers
+from cellcascade.model.format.answer_encoding import compute_answer_bytes, encode_answers
 from cellcascade.model.spec import Floats
 
 
@@ -41,14 +41,17 @@ class ModelCall:
         data, row_bytes, start = probabilities.tobytes(), 4 * probabilities.shape[1], 0
         for computation, row_count in zip(self._computations, self._row_counts, strict=True):
             computation.answer = data[start : (start := start + row_count * row_bytes)]
-        codec = self.model.row_codec
-        if codec.levels[-1].has_short_answers(probabilities.shape[1]) and codec.get_body_codec(self._bodies[-1]):
-            self._shorten_answers(encode_short_answers(probabilities))
+        if compute_answer_bytes(probabilities.shape[1], len(self.model.row_codec.levels) - 1) < row_bytes:
+            self._shorten_answers(probabilities)
 
-    def _shorten_answers(self, data: bytes) -> None:
-        """Replace the answer to each coarse body with its part of `data`, which covers all rows."""
+    def _shorten_answers(self, probabilities: Floats) -> None:
+        """Replace the answer to each coarse body with that of its level."""
+        data_by_level: dict[int, bytes] = {}
         start = 0
         for computation, row_count, body in zip(self._computations, self._row_counts, self._bodies, strict=True):
-            answer = data[start : (start := start + row_count * SHORT_ANSWER_BYTES)]
-            if (codec := self.model.row_codec.get_body_codec(body)) and codec.level:
-                computation.answer = answer
+            if (codec := self.model.row_codec.get_body_codec(body)) and (level := codec.level):
+                if level not in data_by_level:
+                    data_by_level[level] = encode_answers(probabilities, level)
+                row_bytes = compute_answer_bytes(probabilities.shape[1], level)
+                computation.answer = data_by_level[level][start * row_bytes : (start + row_count) * row_bytes]
+            start += row_count

@@ -16,12 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
-from cellcascade.model.format.answer_encoding import (
-    SHORT_ANSWER_BYTES,
-    SHORT_ANSWER_CLASS_COUNT,
-    decode_short_answers,
-    encode_short_answers,
-)
+from cellcascade.model.format.answer_encoding import decode_answers, encode_answers
 from cellcascade.model.spec import Floats, Gate, RowEncoding
 
 MAX_BODY_ROWS = 255
@@ -84,17 +79,10 @@ class RowCodec:
         self.levels = [self, *(RowCodec(gates, feature_count, index + 1) for index in range(level_count))]
         """At level 0, the codecs of all levels."""
 
-    def get_answer_bytes(self, class_count: int) -> int:
-        return SHORT_ANSWER_BYTES if self.has_short_answers(class_count) else 4 * class_count
-
-    def has_short_answers(self, class_count: int) -> bool:
-        return self.level > 0 and class_count > SHORT_ANSWER_CLASS_COUNT
-
     def round_answers(self, probabilities: Floats, class_counts: NDArray[np.intp]) -> Floats:
         """Return what a tower decodes from the hub's `probabilities`. `class_counts` has that of each row."""
-        if not self.has_short_answers(column_count := probabilities.shape[1]):
-            return probabilities
-        return decode_short_answers(encode_short_answers(probabilities), class_counts, column_count)
+        data = encode_answers(probabilities, self.level)
+        return decode_answers(data, class_counts, probabilities.shape[1], self.level)
 
     def get_body_codec(self, body: bytes) -> "RowCodec | None":
         """Return the codec of the level of `body`, or None for an exact body."""

@@ -261,7 +261,7 @@ class BatchSender:
             self._schedule_spaced_copy(batch, now_s)
 
     def _schedule_spaced_copy(self, batch: Batch, now_s: float) -> None:
-        """A loss burst must cover the first attempt and the latest timely one, so each millisecond between them counts."""
+        """A burst must cover the first attempt and the latest timely one, so each millisecond between them counts."""
         count, has_loss = batch.remaining_attempt_count, self._scheduler.losses.has_light_loss()
         share = _SAFE_COPY_SHARE if count == 2 and has_loss else 1 / count
         interval_s = (batch.last_attempt_s - now_s) * share

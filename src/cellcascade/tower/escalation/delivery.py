@@ -9,7 +9,7 @@ import numpy as np
 
 from cellcascade.link.datagram.flow import Exchange
 from cellcascade.link.datagram.schedule import MAX_TICK_S
-from cellcascade.model.format.answer_encoding import SHORT_ANSWER_BYTES, decode_short_answers
+from cellcascade.model.format.answer_encoding import compute_answer_bytes, decode_answers
 from cellcascade.protocol.client import FallbackReason, Source, get_coarse_level
 from cellcascade.protocol.escalation import PROBE_INTERVAL_S
 from cellcascade.telemetry.escalations import EscalationAccount, MissCause
@@ -77,12 +77,15 @@ class Delivery:
         if now_s >= batch.expiry_s:
             self.expire_rows(batch, now_s)
         model, level, rows, failed_rows = batch.rows[0].model, get_coarse_level(batch.flags), [], []
-        gate, codec = model.gate, model.row_codec.levels[level]
-        if len(answer) % codec.get_answer_bytes(gate.class_count) or len(answer) > batch.answer_bytes:
+        gate = model.gate
+        if (
+            len(answer) % (row_bytes := compute_answer_bytes(gate.class_count, level))
+            or len(answer) > batch.answer_bytes
+        ):
             return
-        if codec.has_short_answers(gate.class_count):
-            counts = [model.class_counts[row.decision_type] for row in batch.rows[: len(answer) // SHORT_ANSWER_BYTES]]
-            answer = decode_short_answers(answer, np.array(counts), gate.class_count).tobytes()
+        if row_bytes < 4 * gate.class_count:
+            counts = [model.class_counts[row.decision_type] for row in batch.rows[: len(answer) // row_bytes]]
+            answer = decode_answers(answer, np.array(counts), gate.class_count, level).tobytes()
         for row, values in zip(batch.rows, struct.iter_unpack(f"<{gate.class_count}f", answer), strict=False):
             if row.is_delivered:
                 continue

@@ -105,3 +105,9 @@ Wrong turns:
 - Taking each quarter second's demand as the peak raised it by noise. Home towers at 40% load then claimed the whole pool, and a guest lost 1,132 of 1,200 rows.
 
 The cost: guests on an oversubscribed link could take up to 60% of it while the home towers were idle, and now get 25%.
+
+### At the rehearsal's size
+
+`hub_loss_in_avalanche` is a tenth of the rehearsal in which the guests were slow. At its full 650 towers in virtual time, the 300 guests had 79% on time in the first second, and 99.97% of 176,000 rows
+after it, with 6 misses from link capacity. The home towers had 99.99%, with 2 such misses in the whole run. So the changes above hold at that size, and no more were made.
+Of the first second's misses, 70% were sent to the dead hub, and 30% waited for credit.

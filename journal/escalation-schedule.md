@@ -95,3 +95,46 @@ Both ctypes bindings are gone.
 
 The "before" figures are from daemons. Calls and escalations still have separate fragmentation: a call's fragments are
 acknowledged and resent singly, whereas the parts of a row's copies are interchangeable and never resent.
+
+## Two kinds of loss
+
+The short tick and the timer for the last copy help only against bursts, but every lossy link paid for them. `avalanche_on_lossy_links` has independent loss, where three attempts
+in consecutive datagrams are as good. The loss monitor now compares how often a loss repeats with how often bursts of 5 ms would repeat it.
+
+Virtual time, one tower at 24 ms with 1% loss and 40% escalation. No variant missed a row. The cells give CPU ms/s and datagrams/s:
+
+| Decisions/s | Before | A 7 ms tick; copies wait for the end of the slack | The same with evenly spaced copies (chosen) |
+| --- | --- | --- | --- |
+| 150 | 112, 132 | 88, 93 | 101, 116 |
+| 400 | 195, 233 | 116, 134 | 116, 143 |
+| 1,200 | 249, 336 | 139, 169 | 152, 185 |
+
+The middle column had 99.1% on time with 8 ms of jitter, because both copies were late together. The tick now leaves room for the jitter too.
+
+### Against bursts
+
+With bursts of 5 ms for 0.5% of the time, a row misses with probability 0.01 x exp(-span / 5 ms). The last copy's answer arrived 4 to 7.5 ms before its deadline.
+Each row was scored as in the second pass, on a link of 29 ms with the four loads of `mixed_backhaul`, in misses per 10,000 rows:
+
+| Change | Score |
+| --- | --- |
+| Before | 5.35 |
+| The middle copy moves to 80% of the span, and the last one takes a margin of 1.5 deviations | 4.56 |
+| Also no fragment for 3 ms after the last copy (chosen) | 4.17 |
+| The same with one deviation | 4.37 |
+| The same with compact rows only | 4.49 |
+| The same with the usual tick | 4.30, for 3% less CPU |
+| The same with middle copies up to 72% utilization | 3.86, for 4% more CPU and a slower download |
+
+The second pass had found that every later copy was worse. That holds while it is the only copy: at 26 ms, a busy tower's score rose from 4.6 to 13.3. So the last copy takes the risk only
+after another one has left. The first scores at 26 ms understated the gain, because the first answer then often arrives before the last copy is due, and a copy that was not needed counted as skipped.
+Halving the fragments gained 3 ms of span during a download, for 12% more CPU, and was not adopted.
+
+Applying these rules on every link made five tests fail. Under an overload or an undetected policer, a copy that is probably late only adds load. They now need a measured loss below 7%.
+
+**The wait for a batch** is 0.8 ms at a typical tower and 2.6 ms at a busy one, including the tower's model. The 3.5 ms of the [profile](time-profile.md) also contain the time for which an early answer stays unread, which costs no slack.
+
+### Where a tower's CPU goes
+
+In a profile of `mixed_backhaul` during its download, half of the serving process's samples in Python are the link's: sending rows and copies 21%, receiving 19%, and requesting fragments 11%.
+No function of it has more than 3% to itself. A tower there gets about one request per tick, so the tick saves nothing, and each request, copy and fragment runs with cold caches.

@@ -57,3 +57,32 @@ so a dead machine does not trigger it.
 | First version | 0 | 21.7 s |
 | `escalation_backoff = false`, with later routing changes | 58 | 3.7 s |
 | On (chosen) | 511 | 1.6 s |
+
+## A fade during a download
+
+`fades_during_download` had 99.57% on time in virtual time, and 98.3% in the 10 s after a drop from 2 to 0.7 Mbps.
+
+**The floor.** The tower learns of a fade one return trip after the first late fragment, and its requests are then a further trip from the queue. At 22 ms, about 33 ms of
+fragments enter at the old rate. They delay rows beyond their slack for about 45 ms, which is 2.3 rows at 50 rows/s.
+
+**The causes,** from a trace of one fade. The tower kept requesting fragments for 20 ms after the first late one, because it waited for two overdue responses and added two margins.
+Then the rate estimate needed 0.4 s, and the download built a second queue at 1.25 Mbps. The fast rule needed three consecutive longer round trips, and the small responses
+between the fragments kept resetting it.
+
+Misses per fade, over 8 seeds:
+
+| Change | To 0.7 Mbps | To 1 Mbps with loss |
+| --- | --- | --- |
+| Before | 6.9 | 5.4 |
+| Pause at the first overdue or late response, alone | 4.0 | 2.5 |
+| Pause only when overdue, and take the rate from the arrivals of a growing queue | 3.6 | 2.8 |
+| All of it | 2.1 | 1.3 |
+| The same with the three limits below (chosen) | 2.5 | 2.0 |
+
+A fixed window was not built: one round trip of fragments at 2 Mbps is already the queue that the old code built. The download's rate before the fade stayed at 200 kB/s.
+
+The unlimited version failed three existing tests:
+
+- A sudden jitter of 15 ms looked like a growing queue, and cut the rows on time from 670 to 211. The queue must now exceed 30 ms. Restarting the measurement whenever the queue shrank did not help.
+- Rows that waited on a slow uplink paused the download, which fell from 109 to 96 kB/s. A late row now counts only if it is late by twice the jitter.
+- A hub that ran for 2 ms in 40 slowed a download by 4%. A tower without rows keeps the wider margin.

@@ -24,6 +24,7 @@ from cellcascade.tower.escalation.link_utilization import (
     EARLIER_COPY,
     EXACT_ROWS,
     LAST_COPY,
+    MAX_COPIED_UTILIZATION,
     MAX_FIRST_UTILIZATION,
     LinkUtilization,
 )
@@ -155,11 +156,13 @@ class Escalator:
         """Return the most precise of the compact and coarse `packers` that suits both the demand and the backlog."""
         if len(packers) > 2:
             rows_per_s = self._utilization.estimate_rows_per_s(len(self.rows), now_s)
-            link = self.scheduler.model
+            link, has_retry_time = self.scheduler.model, self.schedule.slack_s > 2 * self.latency_s
+            needs_copies = not (has_retry_time or self.scheduler.losses.is_lossless())
+            limit = MAX_COPIED_UTILIZATION if needs_copies else MAX_FIRST_UTILIZATION
             max_bytes = link.uplink_bytes_per_s * (self.schedule.slack_s / 2 - max(link.uplink_idle_s - now_s, 0))
             for packer in packers[1:-1]:
                 wire_rates = packer.compute_wire_rates(rows_per_s, self.schedule.send_interval_s)
-                is_sustainable = self._utilization.compute_duration_s(*wire_rates) <= MAX_FIRST_UTILIZATION
+                is_sustainable = self._utilization.compute_duration_s(*wire_rates) <= limit
                 if is_sustainable and packer.compute_wire_bytes(len(self.rows))[0] <= max_bytes:
                     return packer
         return packers[-1]

@@ -7,8 +7,8 @@ from cellcascade.link.datagram.link_scheduler import LinkScheduler
 EXACT_ROWS, EARLIER_COPY, BACKUP_DATAGRAM, LAST_COPY = (0.45, 0.25), (0.68, 0.6), (0.75, 0.75), (0.9, 0.9)
 """The utilization up to which each is sent: without a transfer, and during one."""
 
-MAX_FIRST_UTILIZATION = 0.75
-"""Rows become coarser until their first transmissions take at most this. The remainder is for retries and bursts."""
+MAX_FIRST_UTILIZATION, MAX_COPIED_UTILIZATION = 0.75, 0.64
+"""Rows become coarser until their first transmissions take at most this: usually, and if they also need copies."""
 
 _SMOOTHING_TIME_S = 0.1
 _UPLINK_SHARE = 0.75

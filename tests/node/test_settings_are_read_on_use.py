@@ -9,7 +9,6 @@ import cellcascade
 ROOT = Path(cellcascade.__file__).parent
 SETTING = re.compile(r"fleet\.(links|learning|deltas|release|distribution|telemetry|workers)\.\w+|\.chunk_bytes")
 PERMITTED_USES = {
-    ("link/datagram/key_exchange.py", "fleet.links.max_handshakes_per_s"),  # The pause after one connection.
     ("link/relay.py", ".chunk_bytes"),  # It is created for each attempt.
 }
 

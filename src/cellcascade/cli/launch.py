@@ -33,6 +33,8 @@ def prepare_daemon(role_name: str, description: str, arguments: list[str]) -> tu
             signal.signal(signal.SIGALRM, signal.SIG_IGN)
     if len(options.id) > (len(set(options.id)) if role_name == "tower" else 1):
         parser.error("--id may be repeated only for different towers")
+    if role_name != "core":  # aiohttp's import would spend 0.1 s on the public authorities, which it never trusts.
+        os.environ["SSL_CERT_FILE"] = os.devnull
     gc.disable()  # Until the imports have ended. Collections would take an eighth of their time.
     try:
         return options, _prepare_tower(options) if role_name == "tower" else Launch()
@@ -41,8 +43,6 @@ def prepare_daemon(role_name: str, description: str, arguments: list[str]) -> tu
 
 
 def _prepare_tower(options: argparse.Namespace) -> Launch:
-    # aiohttp's import would spend 0.1 s on loading the public certificate authorities, which a tower never trusts.
-    os.environ["SSL_CERT_FILE"] = os.devnull
     if not (options.take_over or options.detach):
         return Launch(stored_sockets=take_stored_socket())
     report_success = detach_process() if options.detach else None

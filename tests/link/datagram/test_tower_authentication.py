@@ -1,5 +1,7 @@
 import asyncio
 import contextlib
+import socket
+import time
 from random import Random
 
 import pytest
@@ -161,3 +163,18 @@ async def test_raised_handshake_limit_applies_without_a_restart(network, monkeyp
     writer.write(b"\x16")
     await network.start_tower()
     await wait_until(hub.list_sessions)
+
+
+async def test_queued_connections_are_accepted_in_few_iterations_and_at_the_configured_rate(network):
+    network.update_fleet(links=LinkSettings(max_handshakes_per_s=48))
+    await network.start_hub_machine()
+    machine, metrics = network.fleet.machines_by_id["a0"], network.contexts["a0"].metrics
+    await asyncio.sleep(0.1)
+    start_s = time.monotonic()
+    for _ in range(96):
+        socket.create_connection((machine.host, machine.port + 1)).close()
+    for _ in range(30):
+        time.sleep(0.005)  # A busy event loop.
+        await asyncio.sleep(0)
+    assert 48 <= metrics["handshakes_total:failed"] <= 49 + 48 * (time.monotonic() - start_s)
+    await wait_until(lambda: metrics["handshakes_total:failed"] == 96)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import socket
 import ssl
 from collections import Counter
@@ -23,6 +24,10 @@ FIRST_BYTE_TIMEOUT_S = 2.0
 HANDSHAKE_TIMEOUT_S = 5.0
 SESSION_LIFETIME_S = 6 * 3600.0
 """The hub discards a session at this age. The tower replaces it earlier."""
+_BURST_S = 1.0
+"""A machine may start this much of its handshake rate at once."""
+_ACCEPT_BATCH_SIZE, _MIN_ACCEPT_PAUSE_S = 16, 0.001
+"""The pause also bounds the retries of an `accept` that fails, such as without free descriptors."""
 _ALPN_PROTOCOL = f"cellcascade-link/{FORMAT_VERSION}"
 
 
@@ -102,14 +107,22 @@ class KeyServer:
         self._slot_released = Notifier()
 
     async def run(self, listener: socket.socket) -> None:
-        loop = asyncio.get_running_loop()
+        """Accept in batches. One connection per iteration of a busy event loop would let the queued ones time out."""
+        loop, next_accept_s = asyncio.get_running_loop(), -math.inf
         async with asyncio.TaskGroup() as tasks:
             while True:
-                with contextlib.suppress(OSError):
-                    connection, address = await loop.sock_accept(listener)
-                    tasks.create_task(self._admit_connection(connection, address[0]))
-                await asyncio.sleep(1 / self._context.fleet.links.max_handshakes_per_s)
+                await wait_until_readable(listener)
                 await self._wait_for_slot()
+                next_accept_s = max(next_accept_s, loop.time() - _BURST_S)
+                with contextlib.suppress(OSError):
+                    for _ in range(min(self._count_free_slots(), _ACCEPT_BATCH_SIZE)):
+                        connection, address = listener.accept()
+                        next_accept_s += 1 / self._context.fleet.links.max_handshakes_per_s
+                        connection.setblocking(False)
+                        tasks.create_task(self._admit_connection(connection, address[0]))
+                        if next_accept_s > loop.time():
+                            break
+                await asyncio.sleep(max(next_accept_s - loop.time(), _MIN_ACCEPT_PAUSE_S))
 
     def _count_free_slots(self) -> int:
         return self._context.fleet.links.max_concurrent_handshakes - self._slot_counts.total()

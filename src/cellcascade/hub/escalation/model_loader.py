@@ -8,14 +8,13 @@ from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 import numpy as np
-import onnx
 from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_spec
+from cellcascade.hub.escalation.model_needs import estimate_load_bytes, get_structure
 from cellcascade.model.format.tensors import assemble_model
-from cellcascade.model.onnx.session import list_table_names
 from cellcascade.model.serving.cost import ModelCost, measure_cost
 from cellcascade.model.serving.runtime import Runtime, RuntimeOptions, load_runtime
 from cellcascade.model.serving.served_model import ServedModel
@@ -31,19 +30,6 @@ class LoadedModel(NamedTuple):
     cost: ModelCost
     rows_per_s: float
     """The rate of all workers of the machine together."""
-
-
-def get_structure(spec: ModelSpec) -> Hashable:
-    """Return what determines the memory and time that a model needs: everything but the values of its weights."""
-    return spec.graph, spec.precision, spec.device, tuple((tensor.name, tensor.shape) for tensor in spec.tensors)
-
-
-def estimate_load_bytes(blobs: BlobStore, spec: ModelSpec) -> tuple[int, set[BlobRef]]:
-    """Return a worker's peak memory for loading all but the lookup tables, and those tables."""
-    table_names = list_table_names(onnx.load_from_string(blobs.read_blob(spec.graph))) if spec.graph else set()
-    dense_bytes = sum(tensor.blob.size_bytes for tensor in spec.tensors if tensor.name not in table_names)
-    copy_count = 1 if spec.device == "gpu" else 2 if spec.precision == "int8" else 3.25
-    return int(copy_count * dense_bytes), {tensor.blob for tensor in spec.tensors if tensor.name in table_names}
 
 
 class _Timing(NamedTuple):

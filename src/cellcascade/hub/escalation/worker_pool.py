@@ -13,7 +13,7 @@ from cellcascade.errors import InputError
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.model_store import load_spec
-from cellcascade.hub.escalation.model_loader import estimate_load_bytes, get_structure
+from cellcascade.hub.escalation.model_needs import estimate_load_bytes, get_structure
 from cellcascade.hub.escalation.worker_messages import AnnounceStop, UpdateSessions, WorkerArguments
 from cellcascade.hub.escalation.worker_process import HEARTBEAT_INTERVAL_S, WorkerProcess, start_worker
 from cellcascade.link.datagram.envelope import SessionUpdate

@@ -38,6 +38,7 @@ HEARTBEAT_LIFETIME_S = HANDSHAKE_TIMEOUT_S
 """The first estimate of the hub's clock lags by up to the duration of the handshake."""
 FIRST_HANDSHAKE_BACKOFF_S = 0.2
 MAX_HANDSHAKE_BACKOFF_S = 8.0
+FURTHER_SESSION_DELAY_RANGE_S = 0.3, 0.9
 HANDSHAKE_BUDGET_WAIT_S = 0.05
 TIMER_RESOLUTION_S = 0.002
 
@@ -68,7 +69,7 @@ class SessionManager:
         self._paths = paths
         self._on_session = on_session
         self._heartbeat_allowance_bytes = 0.0
-        self._connecting: set[MachineState] = set()
+        self._connecting: list[MachineState] = []
         self._is_check_requested: asyncio.Event = home._is_check_requested if home else asyncio.Event()
         self._fleet: Fleet | None = None
         self._budget_waiter_count = 0
@@ -118,7 +119,7 @@ class SessionManager:
             self._send_due_heartbeats(now_s)
         for machine in self._scheduler.machines.values():
             if machine.needs_key(now_s) and machine not in self._connecting:
-                self._connecting.add(machine)
+                self._connecting.append(machine)
                 tasks.create_task(self._connect_machine(machine))
 
     def _request_credit(self) -> None:
@@ -247,6 +248,8 @@ class SessionManager:
     async def _connect_machine(self, machine: MachineState) -> None:
         """Exchange keys, with jittered backoff, until the machine needs none or leaves the tower's hub."""
         backoff_s, logged_reason = FIRST_HANDSHAKE_BACKOFF_S, ""
+        if machine.is_reset and self._has_other_session(machine):  # The towers that have no session go first.
+            await asyncio.sleep(self._context.random.uniform(*FURTHER_SESSION_DELAY_RANGE_S))
         while machine in self._scheduler.machines.values() and machine.needs_key(time.monotonic()):
             await asyncio.sleep(self._context.random.uniform(0, backoff_s))
             backoff_s = min(1.4 * backoff_s, MAX_HANDSHAKE_BACKOFF_S)
@@ -260,6 +263,12 @@ class SessionManager:
                     logged_reason = str(error)
                     self._context.log.emit_event("key_exchange_failed", "warning", reason=logged_reason)
         self._connecting.remove(machine)
+
+    def _has_other_session(self, machine: MachineState) -> bool:
+        """Return whether another machine of the hub responds, or has restarted too and is being connected first."""
+        others, now_s = [other for other in self._scheduler.machines.values() if other is not machine], time.monotonic()
+        earlier = self._connecting[: self._connecting.index(machine)]
+        return any(other.is_responsive(now_s) or (other.is_reset and other in earlier) for other in others)
 
     def _reserve_handshake(self, budget: LinkBudget, size_bytes: int) -> TrafficClass | None:
         """Return the class that has paid for a key exchange, if any. The home hub's key exchanges go first.

@@ -18,6 +18,8 @@ from cellcascade.protocol.escalation import MAX_RATE_LIMIT, Advice
 
 _MEAN_SLACK_SHARE, _MIN_SLACK_SHARE = 0.5, 0.55
 """A request waits for the call in progress, and then for its own. For a tower with little slack, that one is short."""
+GUEST_SLACK_SHARE = 0.45
+"""Guests fill every call, and must leave home towers a margin."""
 _INTERVAL_S = 0.1
 _SMOOTHING_TIME_S = 2.0
 """All towers weigh workers by the same utilization, so it must change more slowly than they react."""
@@ -118,17 +120,17 @@ class LoadController:
         # The short calls that a distant guest needs would lower the capacity of a busy worker.
         timed_towers = towers if accepts_backups else home_towers or towers
         if slacks_s := [tower.slack_s for tower in timed_towers if tower.slack_s < math.inf]:
-            self._update_call_times(min(slacks_s), sum(slacks_s) / len(slacks_s))
+            self._update_call_times(min(slacks_s), sum(slacks_s) / len(slacks_s), has_guest_rows=any(guest_rates))
         self.advice = Advice(
             round(100 * self.utilization), int(self._send_interval_ms), accepts_backups, math.ceil(self._rate_limit)
         )
         self.guest_advice = replace(self.advice, rate_limit=math.ceil(self._guest_limit.rows_per_s))
         return True
 
-    def _update_call_times(self, min_slack_s: float, mean_slack_s: float) -> None:
+    def _update_call_times(self, min_slack_s: float, mean_slack_s: float, has_guest_rows: bool) -> None:
         """The tower with the least slack limits the calls, unless they would then consist mostly of fixed cost."""
         min_slack_s, mean_slack_s = min(min_slack_s, _MAX_SLACK_S), min(mean_slack_s, _MAX_SLACK_S)
-        call_s = max(_MIN_SLACK_SHARE * min_slack_s, 3 * self.cost.fixed_s)
+        call_s = max((GUEST_SLACK_SHARE if has_guest_rows else _MIN_SLACK_SHARE) * min_slack_s, 3 * self.cost.fixed_s)
         self.max_call_s = max(min(call_s, _MEAN_SLACK_SHARE * mean_slack_s), 4 * _MIN_POLL_INTERVAL_S)
         spare_slack_s = min_slack_s - HUB_CALL_S if self.advice.send_interval_ms else 0.0
         slack_share = min(_POLL_SLACK_SHARE / self._core_share, _MAX_POLL_SLACK_SHARE)  # Wake-ups use the quota too.

@@ -5,6 +5,7 @@ from bisect import bisect_left
 from operator import attrgetter
 from weakref import WeakKeyDictionary
 
+from cellcascade.hub.escalation.load_controller import GUEST_SLACK_SHARE
 from cellcascade.hub.escalation.model_call import ModelCall
 from cellcascade.hub.escalation.requests import QueuedRequest
 from cellcascade.model.serving.cost import ModelCost
@@ -16,7 +17,6 @@ _MARGIN_DEVIATIONS = 2
 _FULL_CALL_MARGIN_S = 0.0007
 """A full call ends near a deadline, so it also allows for the time of its planning and decoding."""
 _QUIET_RATE_SHARE = 0.6
-_GUEST_CALL_SLACK_SHARE = 0.45
 
 _Costs = dict[ServedModel, ModelCost]
 _get_tower_rate, _get_deadline_s = attrgetter("tower.rows_per_s"), attrgetter("deadline_s")
@@ -104,7 +104,7 @@ class Scheduler:
             queue = [request for request in queue if not request.tower.is_guest]
         selected, finish_s = self._plan_call(timely, costs, now_s, max_call_s)
         if guests and len(selected) == len(timely):
-            safe_call_s = _GUEST_CALL_SLACK_SHARE * min([request.tower.slack_s for request in selected])
+            safe_call_s = GUEST_SLACK_SHARE * min([request.tower.slack_s for request in selected])
             joined, _ = self._fill_call(selected + guests, costs, now_s, min(max_call_s, safe_call_s))
             selected, finish_s = (joined, math.inf) if joined[: len(selected)] == selected else (selected, finish_s)
         max_row_count = None

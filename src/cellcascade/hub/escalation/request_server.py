@@ -117,8 +117,6 @@ class RequestServer:
             cost, totals = self.scheduler.record_call(call, elapsed_s), self.controller.totals
             row_count = min(sum([request.row_count for request in call.requests]), call.row_count)
             self.answered_row_count += row_count
-            if (excess_count := call.requests[0].row_count - call.row_count) > 0:  # It got only its leading rows.
-                self._record_shed_rows(call.requests[0].tower, excess_count, call.requests[0].deadline_s)
             guest_row_count = sum([request.row_count for request in call.requests if request.tower.is_guest])
             self.guest_answered_row_count += min(guest_row_count, row_count)
             self.backup_row_count += call.row_count - row_count
@@ -128,16 +126,13 @@ class RequestServer:
             totals.row_s += row_count * cost.row_s
             totals.backup_s += (call.row_count - row_count) * cost.row_s
 
-    def _record_shed_rows(self, tower: TowerState, row_count: int, now_s: float) -> None:
-        self.shed_row_count += row_count
-        tower.shed_row_count += row_count
-        if tower.is_guest:
-            self.guest_shed_row_count += row_count
-        else:
-            self.controller.record_shed_rows(row_count, now_s)
-
     def _refuse_request(self, request: QueuedRequest, now_s: float) -> None:
-        self._record_shed_rows(request.tower, request.row_count, now_s)
+        self.shed_row_count += request.row_count
+        request.tower.shed_row_count += request.row_count
+        if request.tower.is_guest:
+            self.guest_shed_row_count += request.row_count
+        else:
+            self.controller.record_shed_rows(request.row_count, now_s)
         for computation in request.computations:
             if computation.counter == request.envelope.counter:
                 computation.body = computation.answer = b""

@@ -1,5 +1,7 @@
 """Retries, copies and the handling of responses."""
 
+import itertools
+
 import msgspec
 import pytest
 from hypothesis import HealthCheck, given, settings
@@ -184,6 +186,8 @@ def test_late_copy_outlasts_a_long_burst_during_a_download():
 
 
 def test_batch_without_room_for_a_copy_is_retried_just_after_its_usual_delay():
-    link = VirtualLink(feature_count=160, round_trip_ms=18, loss=0.005)
+    link = VirtualLink(feature_count=180, round_trip_ms=22, rate_mbps=8)
+    counter = itertools.count(1)
+    link.fleet.network.filter_datagram = lambda _, __, datagram: len(datagram) < 400 or next(counter) % 25 > 0
     link.apply_load(800, 2)
-    assert link.measure_on_time_share(link.apply_load(800, 6)) > 0.995
+    assert link.measure_on_time_share(link.apply_load(800, 6)) > 0.97

@@ -65,3 +65,13 @@ def test_second_runtime_is_loaded_only_if_it_fits_in_memory(tmp_path, monkeypatc
     monkeypatch.setattr(model_loader, "load_runtime", load_runtime := Mock(wraps=model_loader.load_runtime))
     ModelLoader(tmp_path, 1, 2, None).load_model(save_generation(tmp_path, create_pair(1).hub))
     assert load_runtime.call_count == expected_count
+
+
+def test_threaded_structure_is_timed_only_once_and_leaves_a_core_free(tmp_path, monkeypatch):
+    costs = [cost.ModelCost(0.05, 2e-3), cost.ModelCost(0.01, 3e-4)]
+    monkeypatch.setattr(model_loader, "measure_cost", Mock(side_effect=costs))
+    monkeypatch.setattr(model_loader, "load_runtime", load_runtime := Mock(wraps=model_loader.load_runtime))
+    loader = ModelLoader(tmp_path, 1, 8, None)
+    loaded = [loader.load_model(save_generation(tmp_path, create_pair(seed).hub)) for seed in (1, 2)]
+    assert [call.args[2].thread_count for call in load_runtime.call_args_list] == [1, 7, 7]
+    assert [item.cost for item in loaded] == [costs[1]] * 2

@@ -174,7 +174,7 @@ def test_only_a_marked_int8_model_uses_litert(dense_model, monkeypatch):
     assert stored.spec.graph != dense_model.spec.graph and set_litert_marker(stored, True).spec == dense_model.spec
     for model in (stored, quantize_model(stored), replace_spec(dense_model, precision="float32")):
         assert isinstance(load_runtime(model), OnnxRuntime)
-    monkeypatch.setattr(marker, "find_library", lambda: None)
+    monkeypatch.setattr(marker, "load_library", lambda: None)
     np.testing.assert_array_equal(*(load_runtime(model).compute_logits(ROWS) for model in (stored, dense_model)))
 
 

@@ -9,7 +9,7 @@ import dataclasses
 import onnx
 
 from cellcascade.model.format.tensors import replace_spec
-from cellcascade.model.litert.runtime import find_library
+from cellcascade.model.litert.runtime import load_library
 from cellcascade.model.onnx.graph import parse_graph
 from cellcascade.model.spec import Model
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -18,7 +18,7 @@ _MARKER = onnx.StringStringEntryProto(key="cellcascade.int8_runtime", value="lit
 
 
 def is_served_by_litert(graph: onnx.ModelProto) -> bool:
-    return _MARKER in graph.metadata_props and find_library() is not None
+    return _MARKER in graph.metadata_props and load_library() is not None
 
 
 def set_litert_marker(model: Model, is_set: bool) -> Model:

@@ -109,7 +109,7 @@ class LiteRtRuntime:
 
     def _create_handle(self, kind: str, *arguments: Any, source: str = "") -> c_void_p:
         _call_function(f"Create{kind}{source}", *arguments, byref(handle := c_void_p()))
-        self._handles.callback(getattr(_load_library(), f"LiteRtDestroy{kind}"), handle)
+        self._handles.callback(getattr(load_library(), f"LiteRtDestroy{kind}"), handle)
         return handle
 
 
@@ -127,7 +127,7 @@ def _allocate_rows(width: int) -> Floats:
 
 
 def _call_function(name: str, *arguments: Any) -> None:
-    if status := getattr(_load_library(), f"LiteRt{name}")(*arguments):
+    if status := getattr(load_library(), f"LiteRt{name}")(*arguments):
         raise LiteRtError(f"LiteRt{name} failed with status {status}")
 
 
@@ -152,16 +152,12 @@ def _open_null_stream() -> int | None:
 
 
 @functools.cache
-def find_library() -> Path | None:
-    """Return None on a platform without LiteRT's wheel."""
-    package = importlib.util.find_spec("ai_edge_litert")
-    path = Path(package.origin).with_name("libLiteRt.so") if package and package.origin else None
-    return path if path and path.exists() else None
-
-
-@functools.cache
-def _load_library() -> ctypes.CDLL:
-    return ctypes.CDLL(str(find_library()))
+def load_library() -> ctypes.CDLL | None:
+    """Return None on a platform without LiteRT's wheel, or with an older C library than the wheel needs."""
+    if (package := importlib.util.find_spec("ai_edge_litert")) and package.origin:
+        with contextlib.suppress(OSError):
+            return ctypes.CDLL(Path(package.origin).with_name("libLiteRt.so"))
+    return None
 
 
 @functools.cache

@@ -5,7 +5,7 @@ import numpy as np
 from cellcascade.errors import InputError
 from cellcascade.model.format.tensors import replace_spec
 from cellcascade.model.litert.marker import set_litert_marker
-from cellcascade.model.litert.runtime import LiteRtError, find_library
+from cellcascade.model.litert.runtime import LiteRtError, load_library
 from cellcascade.model.schema import MAX_FEATURE_MAGNITUDE
 from cellcascade.model.serving.runtime import compute_all_logits, load_runtime
 from cellcascade.model.spec import Floats, Model
@@ -21,7 +21,7 @@ def select_int8_runtime(model: Model, features: Floats) -> tuple[Model, str]:
     """Return `model` in int8, and a note that names its runtime. `features` are typical rows."""
     model = set_litert_marker(replace_spec(model, precision="int8"), is_set=False)
     try:
-        if model.graph is None or find_library() is None:
+        if model.graph is None or load_library() is None:
             raise InputError("LiteRT needs an ONNX model, and its library on this machine")
         _verify_litert(marked := set_litert_marker(model, is_set=True), model, features)
     except (InputError, LiteRtError) as error:

@@ -9,6 +9,7 @@ import ctypes
 import functools
 import importlib.util
 import mmap
+import platform
 import threading
 import weakref
 from collections.abc import Iterator
@@ -23,11 +24,16 @@ from cellcascade.background.shared_memory import get_address
 from cellcascade.model.format.rows import has_bounded_norm
 from cellcascade.model.spec import Floats, ModelSpec
 
+_MIN_CALL_ROWS = 1 if platform.machine() == "x86_64" else 2
+"""On Arm, the kernel for a single row rounds differently."""
 _MAX_CALL_ROWS = 240
 """The activations of more rows no longer fit the CPU cache."""
 _BUFFER_ALIGNMENT_BYTES = 64
 _CPU_ACCELERATOR = _FLOAT32_TYPE = 1
 _INTEGER_OPTION_TYPE, _ACCELERATORS_OPTION, _LOG_SEVERITY_OPTION, _SILENT_SEVERITY = 2, 24, 25, 4
+_INT8_FLAG = 0x1
+_CONSISTENT_ARITHMETIC_FLAG = 0x200
+"""Kernels that round alike on every x86-64 CPU with FMA. One differently rounded activation changes an answer."""
 _libc = ctypes.CDLL(None)
 _stderr_lock = threading.Lock()
 
@@ -64,7 +70,9 @@ class LiteRtRuntime:
         )
         options, cpu_options = self._create_handle("Options"), c_void_p()
         _call_function("SetOptionsHardwareAccelerators", options, _CPU_ACCELERATOR)
-        self._cpu_settings = f"num_threads = {thread_count}\n".encode()
+        self._cpu_settings = (
+            f"num_threads = {thread_count}\nflags = {_INT8_FLAG | _CONSISTENT_ARITHMETIC_FLAG}\n".encode()
+        )
         keep_settings = _libc.strlen  # LiteRT requires a destructor, and this one does nothing.
         _call_function("CreateOpaqueOptions", b"xnnpack", self._cpu_settings, keep_settings, byref(cpu_options))
         _call_function("AddOpaqueOptions", options, cpu_options)
@@ -82,9 +90,9 @@ class LiteRtRuntime:
             features = self._features[:row_count]
             features[:] = rows[:, : features.shape[1]]
             if row_count:
-                if row_count != self._row_count:
-                    self._resize_input(row_count)
-                inputs, outputs = self._buffers[row_count]
+                if max(row_count, _MIN_CALL_ROWS) != self._row_count:
+                    self._resize_input(max(row_count, _MIN_CALL_ROWS))
+                inputs, outputs = self._buffers[self._row_count]
                 zero, one = c_size_t(0), c_size_t(1)
                 _call_function("RunCompiledModel", self._model, zero, one, byref(inputs), one, byref(outputs))
             logits = self._logits[:row_count].copy()

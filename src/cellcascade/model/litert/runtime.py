@@ -164,7 +164,7 @@ def load_library() -> ctypes.CDLL | None:
     """Return None on a platform without LiteRT's wheel, or with an older C library than the wheel needs."""
     if (package := importlib.util.find_spec("ai_edge_litert")) and package.origin:
         with contextlib.suppress(OSError):
-            return ctypes.CDLL(Path(package.origin).with_name("libLiteRt.so"))
+            return ctypes.CDLL(str(Path(package.origin).with_name("libLiteRt.so")))
     return None
 
 

@@ -40,8 +40,6 @@ class PathState(NamedTuple):
     slack_s: float
     loss_rate: float
     has_random_loss: bool
-    has_independent_loss: bool
-    jitter_s: float
     host_delay_s: float
     """What a row usually waits beyond this schedule: for both models, and behind other work of both hosts."""
     hub_interval_s: float
@@ -50,6 +48,8 @@ class PathState(NamedTuple):
     is_link_busy: bool
     link_interval_s: float
     """The time between datagrams that leaves enough of a busy link to their rows."""
+    has_independent_loss: bool = False
+    jitter_s: float = 0.0
 
 
 def plan_schedule(path: PathState) -> Schedule:

@@ -183,13 +183,13 @@ class Escalator:
             ROW_LIFETIME_S - latency_s - HOST_TIME_S,
             scheduler.losses.get_loss_rate(),
             scheduler.losses.has_random_loss(),
-            scheduler.losses.has_independent_loss(),
-            scheduler.model.jitter_bound_s,
             self._tower_delay.get_bound_s() + max([worker.hold_s for worker in workers], default=0),
             max([worker.advice.send_interval_ms for worker in workers], default=0) / 1000,
             any(worker.advice.rate_limit for worker in workers),
             not self._utilization.is_below(EXACT_ROWS, now_s),
             math.inf if now_s < self._shedding_end_s else link_interval_s,
+            scheduler.losses.has_independent_loss(),
+            scheduler.model.jitter_bound_s,
         )
         self.schedule, self.latency_s = plan_schedule(path), latency_s
         if self.is_primary:

@@ -74,7 +74,7 @@ def test_overlapped_steps_use_each_batch_once():
             trained_batches.append(batch)
             yield
 
-    list(hub_training._overlap_steps(train_model, None, {}, (index for index in range(1000)), 0.1))
+    list(hub_training._overlap_steps(train_model, 3, None, {}, (index for index in range(1000)), 0.1))
     assert sorted(trained_batches) == list(range(1000))
 
 

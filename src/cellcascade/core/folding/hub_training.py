@@ -34,7 +34,7 @@ _MIN_STEP_COUNT = 16
 _STEPS_TIMES_WEIGHTS_PER_S = 10**8
 """A core's typical speed. The steps of one such second always run, so a small model's update depends on no clock."""
 _TIME_LIMIT_PERIOD_SHARE = 1 / 8
-_OVERLAPPED_STEP_COUNT = 3
+_THREADS_PER_OVERLAPPED_STEP = 2
 _MIN_OVERLAPPED_WEIGHT_COUNT = 1 << 23
 _DENSE_OPERATORS = {"Add", "Gelu", "Gemm", "Identity", "LayerNormalization", "MatMul", "Relu", "Sigmoid", "Tanh"}
 """A graph of these answers every valid row."""
@@ -82,7 +82,7 @@ def train_hub_model(
     learning_rate = settings.learning_rate * min(_FULL_RATE_DRAWS_PER_NEW_ROW * new_row_count / expected_row_count, 1)
     trainer = select_trainer(hub, settings.hub_trainer)
     if settings.hub_trainer is None and thread_count > 1 and weight_count >= _MIN_OVERLAPPED_WEIGHT_COUNT:
-        trainer = functools.partial(_overlap_steps, trainer)
+        trainer = functools.partial(_overlap_steps, trainer, math.ceil(thread_count / _THREADS_PER_OVERLAPPED_STEP))
     update = run_to_completion(compute_update(hub, trainer, batches, learning_rate))
     if hub.spec.kind == "mlp":
         update += math.expm1(-_WEIGHT_DECAY * learning_rate * step_count) * get_trainable_vector(hub)
@@ -91,9 +91,14 @@ def train_hub_model(
 
 
 def _overlap_steps(
-    trainer: Trainer, model: Model, parameters: dict[str, Floats], batches: Iterable[LabelledRows], learning_rate: float
+    trainer: Trainer,
+    overlap_count: int,
+    model: Model,
+    parameters: dict[str, Floats],
+    batches: Iterable[LabelledRows],
+    learning_rate: float,
 ) -> Iterator[None]:
-    """A Trainer that runs several steps at once on the same `parameters`, so that a gradient can be two steps old.
+    """A Trainer that runs `overlap_count` steps at once on the same `parameters`, so gradients can be a few steps old.
 
     Only the matrix products of a step use all threads, and they would idle during its other nodes.
     """
@@ -107,8 +112,8 @@ def _overlap_steps(
         for _step in trainer(model, parameters, iter(take_batch, None), learning_rate):
             pass
 
-    with ThreadPoolExecutor(_OVERLAPPED_STEP_COUNT) as executor:
-        yield from executor.map(run_steps, range(_OVERLAPPED_STEP_COUNT))
+    with ThreadPoolExecutor(overlap_count) as executor:
+        yield from executor.map(run_steps, range(overlap_count))
 
 
 def _remove_untrainable_rows(

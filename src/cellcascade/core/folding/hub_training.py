@@ -19,6 +19,7 @@ from cellcascade.model import batch_process
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.format.tensors import get_trainable_vector
 from cellcascade.model.onnx.graph import parse_graph
+from cellcascade.model.onnx.training import train_graph
 from cellcascade.model.spec import Floats, LabelledRows, Model, ModelPair
 from cellcascade.model.training.anchors import Anchor, add_anchor_rows, compute_type_weights
 from cellcascade.model.training.class_weights import compute_row_weights
@@ -35,7 +36,7 @@ _STEPS_TIMES_WEIGHTS_PER_S = 10**8
 """A core's typical speed. The steps of one such second always run, so a small model's update depends on no clock."""
 _TIME_LIMIT_PERIOD_SHARE = 1 / 8
 _THREADS_PER_OVERLAPPED_STEP = 2
-_MIN_OVERLAPPED_WEIGHT_COUNT = 1 << 23
+_MIN_LARGE_WEIGHT_COUNT = 1 << 23
 _DENSE_OPERATORS = {"Add", "Gelu", "Gemm", "Identity", "LayerNormalization", "MatMul", "Relu", "Sigmoid", "Tanh"}
 """A graph of these answers every valid row."""
 
@@ -81,12 +82,14 @@ def train_hub_model(
     expected_row_count = min(timely_step_count, max_step_count) * settings.batch_rows
     learning_rate = settings.learning_rate * min(_FULL_RATE_DRAWS_PER_NEW_ROW * new_row_count / expected_row_count, 1)
     trainer = select_trainer(hub, settings.hub_trainer)
-    if settings.hub_trainer is None and thread_count > 1 and weight_count >= _MIN_OVERLAPPED_WEIGHT_COUNT:
+    if is_large := settings.hub_trainer is None and weight_count >= _MIN_LARGE_WEIGHT_COUNT:
+        trainer = functools.partial(train_graph, raises_rates=True) if hub.spec.kind == "onnx" else trainer
         trainer = functools.partial(_overlap_steps, trainer, math.ceil(thread_count / _THREADS_PER_OVERLAPPED_STEP))
     update = run_to_completion(compute_update(hub, trainer, batches, learning_rate))
     if hub.spec.kind == "mlp":
         update += math.expm1(-_WEIGHT_DECAY * learning_rate * step_count) * get_trainable_vector(hub)
-    update *= settings.clip_norm / max(float(np.linalg.norm(update)), settings.clip_norm)
+    if not is_large:  # No fixed norm suits every scale of weights. The step search still tests the update.
+        update *= settings.clip_norm / max(float(np.linalg.norm(update)), settings.clip_norm)
     return encode_update(update), step_count * settings.batch_rows
 
 

@@ -25,6 +25,9 @@ from cellcascade.model.training.dense import limit_learning_rate, limit_row_norm
 _OMITTED_INPUT = np.zeros(0, np.int64)
 _MAX_RATE_RATIO = 10
 """Of a bias or another small tensor to the slowest weight matrix, which receives the encoding error of its update."""
+_FIRST_FISHER_SHARE_PER_RATE, _LATER_FISHER_SHARE_PER_RATE = 5, 10
+"""At the default learning rate, the first dense layer may reach a quarter of its stability limit, and the others
+together half of theirs. Only the first can begin to read a feature that the model has learned to ignore."""
 _MOMENT_WINDOW_EXAMPLE_COUNT = 64
 """The second moment of a smaller batch is averaged with earlier ones. Alone, it would shrink a rare class's steps."""
 
@@ -64,8 +67,12 @@ def train_graph(
     batches: Iterable[LabelledRows],
     learning_rate: float,
     has_test_rows: bool = False,
+    raises_rates: bool = False,
 ) -> Iterator[None]:
-    """With `has_test_rows`, valid values replace the indices and categories that the frozen nodes would reject."""
+    """With `has_test_rows`, valid values replace the indices and categories that the frozen nodes would reject.
+
+    With `raises_rates`, a layer with little effect on the logits, as in a deep residual network, gets a higher rate.
+    """
     if not parameters:
         return
     proto, tensors = parse_graph(model), model.tensors | parameters
@@ -74,6 +81,10 @@ def train_graph(
         if variable_names.intersection(node.input):
             nodes.append(_select_node_class(node, tensors, parameters)(node, proto))
             variable_names.update(filter(None, node.output))
+    dense_nodes = [node for node in nodes if isinstance(node, _DenseNode) and raises_rates]
+    for index, dense_node in enumerate(dense_nodes):
+        share = _LATER_FISHER_SHARE_PER_RATE / len(dense_nodes) if index else _FIRST_FISHER_SHARE_PER_RATE
+        dense_node.fisher_share = share * learning_rate
     body_names = sorted(
         {name for node in nodes for name in node.inputs} - {*variable_names, *tensors, FEATURES_NAME, ""}
     )
@@ -157,6 +168,7 @@ class _EmbeddingNode(_Node):
 class _DenseNode(_Node):
     """A Gemm or MatMul whose second input is a weight matrix."""
 
+    fisher_share = 0.0
     _gradient_moment = 0.0
     _example_count = 0
 
@@ -181,7 +193,7 @@ class _DenseNode(_Node):
             self._example_count = max(batch_size, min(self._example_count + batch_size, _MOMENT_WINDOW_EXAMPLE_COUNT))
             self._gradient_moment += (moment - self._gradient_moment) * batch_size / self._example_count
             rows = limit_row_norms(rows)
-            self.weight_rate = float(limit_learning_rate(rows, learning_rate, self._gradient_moment))
+            self.weight_rate = float(limit_learning_rate(rows, learning_rate, self._gradient_moment, self.fisher_share))
             yield from update_weight(weight, rows, gradient * np.float32(self.weight_rate))
         if 2 in indices:
             bias = values[self.inputs[2]]

@@ -10,6 +10,7 @@ from cellcascade.model.spec import Floats
 
 _MAX_RATE_TIMES_CURVATURE = 4.0  # The stability limit of a softmax layer.
 _MAX_RATE_TIMES_FISHER = 0.25  # Descent diverges at 2, and the contributions of all layers add up.
+_MAX_RATE_INCREASE = 1000
 _MAX_NORM_TO_MEDIAN = 6
 _SLICE_WEIGHT_COUNT = 1 << 18
 _MAX_SHARED_SLICE_RATIO = 4
@@ -39,19 +40,24 @@ def limit_row_norms(inputs: Floats) -> Floats:
     return inputs * factors[:, np.newaxis]
 
 
-def limit_learning_rate(inputs: Floats, learning_rate: float, gradient_moment: float = 0.0) -> np.float32:
+def limit_learning_rate(
+    inputs: Floats, learning_rate: float, gradient_moment: float = 0.0, fisher_share: float = 0.0
+) -> np.float32:
     """Return a rate that keeps a wide layer, or one whose `inputs` are not normalized, stable.
 
     The curvature of the loss grows with the largest eigenvalue of the Gram matrix, which the Frobenius norm bounds.
     Later layers can amplify it. `gradient_moment`, the mean squared norm of an example's gradient at the layer's
     outputs, includes that amplification. With it, the rate is also limited by the empirical Fisher information.
+    Later layers can also damp the curvature, so the rate may rise to the share `fisher_share` of that limit.
     """
     gram = inputs @ inputs.T if len(inputs) <= inputs.shape[1] else inputs.T @ inputs
     curvature = float(np.linalg.norm(gram.astype(np.float64))) / len(inputs)
+    rate = min(learning_rate, _MAX_RATE_TIMES_CURVATURE / (1 + curvature))
     if gradient_moment > 0 and (mean_squared_norm := float(gram.trace(dtype=np.float64)) / len(inputs)) > 0:
         eigenvalue = curvature * (curvature / mean_squared_norm)  # Unlike the bound, it does not grow with the rank.
-        learning_rate = min(learning_rate, _MAX_RATE_TIMES_FISHER / (eigenvalue * gradient_moment))
-    return np.float32(min(learning_rate, _MAX_RATE_TIMES_CURVATURE / (1 + curvature)))
+        fisher_limit = _MAX_RATE_TIMES_FISHER / (eigenvalue * gradient_moment)
+        rate = min(max(rate, min(fisher_share * fisher_limit, _MAX_RATE_INCREASE * rate)), fisher_limit)
+    return np.float32(rate)
 
 
 def update_weight(weight: Floats, inputs: Floats, output_step: Floats) -> Iterator[None]:

@@ -1,0 +1,81 @@
+# A rate limit from the load, and full calls
+
+This replaces the delay loop and the rule for short calls of the [fourth design](hub-overload.md#fourth-design-queueing-delay).
+
+## Problem
+
+Three cases missed 90% of the capacity, and no cause was known for any of them:
+
+- A worker that was offered more datagrams than it can answer, by senders that ignore its advice, answered none on time.
+- `avalanche_overload` and `memory_bound_overload` reached 52 to 74% on daemons, and 91% in the virtual tests. A rule against short calls gained nothing on daemons.
+- With a 2 GB model, workers reported 31% utilization while they shed most rows.
+
+## Floors
+
+A row waits for the call in progress and then for its own, so a call can last half of the slack without loss. Goodput is at most
+(1 - fixed cost / call) x (1 - I/O) x (1 - other processes) of the model's marginal rate. These are measured on a Xeon, with one core for the machine:
+
+| Case | Fixed cost | Half of the slack | I/O and planning | Control process | Floor |
+| --- | --- | --- | --- | --- | --- |
+| `avalanche_overload` | 1.0 to 1.4 ms | 19.5 ms | 6% | 4.5% | 83 to 85% |
+| `memory_bound_overload` | 1.2 to 2.0 ms | 15.5 ms | 11% | 5.5% | 73 to 78%, or 77 to 84% of calls of 240 rows |
+| A CPU of a quarter of the speed, in virtual time | 4 ms | 21 ms | 4% | | 78% |
+| Only I/O is the limit | | | | | 100%, if a shed datagram costs nothing |
+
+So 90% of the model's own rate is out of reach for the first three. A longer call is possible only if rows that arrive early in the previous one are lost,
+and those include the rows of quiet towers.
+
+## Causes
+
+Every call of a real worker was traced, with 72 towers and one worker on 8 CPUs. The virtual tests had missed the causes because their calls have no
+noise, and their 16 towers send evenly. With 15% of noise on each call and the scenario's traffic, virtual time showed them too.
+
+1. **Calls had half of their allowed length:** 9 ms of 19.5, and 7.5 of 15.5. The limit was 45% of the smallest of 72 noisy slacks. The margin for overruns, 28%, was taken from
+   that limit too, and not only from deadlines. The delay loop also swung the rate limit between 18 and 28 rows/s, so the queue often ran dry.
+2. **Refusals took the worker's time.** An answered datagram takes 24 µs, and a refused one nearly as much. The old rule dropped only what would expire within one call, but
+   reading took that long too. What it had read then went through the planner, and was refused.
+3. **A tower's debt was capped at 0.2 s.** At a limit of 9 rows/s, a batch of ten rows cost as much as one of four, so the busiest towers got more than the limit.
+4. **The utilization left out the fixed cost** in the numerator, but not in the denominator, and it left out the shed rows.
+
+`avalanche_overload` did not recover because of the machine. Two of its cores compute 3,600 rows/s, and the normal load is 3,000 to 3,300 with bursts. Release 0.4.3 has 58% on time
+in that phase on the same machine, so there was no regression.
+
+## Design
+
+- The load is I/O time plus the time of all offered rows, divided by what the fixed cost leaves of a call. It is the utilization, and the rate limit holds it at a target.
+- An overloaded worker never plans by earliest deadline. It takes the quiet towers' requests, finds the longest call that their deadlines allow, and fills it in order of recent answers.
+- A standing backlog shrinks the socket's buffer, so that the kernel drops the excess.
+
+Virtual time, as a share of the model's marginal rate, with the worst tower's fair share. The old column has two seeds, and the new one has one.
+
+| Case | Before | After |
+| --- | --- | --- |
+VIRTUAL
+
+Datagrams per second that one worker answers within 40 ms, on loopback from four sender processes. The CPU's speed varied by a third between runs.
+
+| Offered | Before | Discarding in the worker alone | With the kernel's drops, two runs |
+| --- | --- | --- | --- |
+| 30,000 | 30,000 | 30,000 | 30,000, 30,000 |
+| 40,000 to 42,000 | 14,400 | 40,700 | 40,000, 34,900 |
+| 55,000 | 0 | 36,800 | 46,900, 43,000 |
+| 80,000 | 0 | 28,600 | 63,700, 46,800 |
+| 120,000 | 0 | 28,100 | 48,400, 49,200 |
+
+DAEMONS
+
+## What failed
+
+| Attempt | Observation | Change |
+| --- | --- | --- |
+| Discard the backlog with a bare `recv`, at 1.3 µs each | 68% of the capacity at three times the rate. A worker that is slower than the arrivals never caught up | The kernel drops them. Discarding remains for the backlog after a stall |
+| A tower is quiet below half of the busiest one's rate | After a slowdown most towers were quiet, and each shortened a call: 15 calls of 2 rows in 0.1 s | Below 60% of the median request's tower |
+| A tower is quiet below 60% of the rate limit | The rates lag by 2 s, so all towers were quiet at the start of an overload. With a second defect, goodput fell to 19 to 62% | The same |
+| Order by the rate of recent answers alone | A tower that had been busy before the overload got 62% of its share | The smoothed rate is capped at the limit: 87% |
+| With two generations, take the longest call | Ties always went to one, whose towers got 145% against 51% | Weigh each row by the inverse of its tower's rate |
+| Admit 8% or 20% more rows than the capacity | The same goodput within 1%, except with a high fixed cost (74 and 77%). At 20%, refusals rise by a third | 15% |
+| Calls of half the slack while guests fill them | Home towers lost 4 of 12,000 rows | 45% of the smallest slack then |
+| No limit of 18 ms for backups | A call of 24 ms for a backup alone delayed the next rows | No such call if its fixed cost exceeds half of the longest one |
+| A poll interval that ignores the quota | At 0.15 core, wake-ups alone exhausted the quota. Four of six seeds lost rows at a normal load, also before this design | Up to a quarter of the slack: none of six |
+
+Rounding calls to multiples of 12 rows would save about 0.5 ms of 17 on this kernel, and shorten them by a sixth. It was not built for the remaining 2%.

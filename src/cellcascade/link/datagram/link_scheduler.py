@@ -80,6 +80,8 @@ class LinkScheduler:
         self.sync_call_count = 0
         self.transfer_due_s = now_s
         """When the next fragment may leave even on a busy link. It is in the future while a transfer advances."""
+        self.transfer_pause_end_s = -math.inf
+        """The escalator sets it, to keep fragments from delaying an answer that has no slack."""
         self.control_blocked_s = -math.inf
         """When a control call last had to wait for budget."""
         self.settings = settings
@@ -142,8 +144,8 @@ class LinkScheduler:
 
     def get_transfer_time_s(self, now_s: float, ahead_s: float) -> float:
         """Return when the next fragment of a call may be sent: `ahead_s` before the link is idle."""
-        idle_s = max(self.model.downlink_idle_s, self.losses.policed_until_s)
-        if idle_s - ahead_s <= now_s and self.model.is_stalled(now_s):
+        idle_s = max(self.model.downlink_idle_s, self.losses.policed_until_s, self.transfer_pause_end_s + ahead_s)
+        if idle_s - ahead_s <= now_s and self.model.is_stalled(self._has_recent_rows(now_s), now_s):
             idle_s = now_s + 2 * ahead_s
         return max(min(idle_s - ahead_s, self.transfer_due_s), self.model.get_drain_end_s(now_s))
 
@@ -159,10 +161,12 @@ class LinkScheduler:
         """Return how many bytes of fragments the hub may have queued before it refuses another, or 0 for any number."""
         if now_s < self._bursty_until_s:
             return 0
-        escalating_until_s = max(self._escalating_until_s, (self.sibling or self)._escalating_until_s)
-        fragment_count = 1 if now_s < escalating_until_s else IDLE_BACKLOG_FRAGMENT_COUNT
+        fragment_count = 1 if self._has_recent_rows(now_s) else IDLE_BACKLOG_FRAGMENT_COUNT
         size_bytes = fragment_count * self.fragment_time_s * self.model.rate_bytes_per_s
         return math.ceil(size_bytes) if size_bytes <= MAX_BACKLOG_LIMIT else 0
+
+    def _has_recent_rows(self, now_s: float) -> bool:
+        return now_s < self._escalating_until_s or (self.sibling is not None and self.sibling.is_escalating(now_s))
 
     def record_escalation_demand(self, wire_bytes: int, now_s: float) -> None:
         if now_s >= self._escalating_until_s:

@@ -46,11 +46,19 @@ in that phase on the same machine, so there was no regression.
 - An overloaded worker never plans by earliest deadline. It takes the quiet towers' requests, finds the longest call that their deadlines allow, and fills it in order of recent answers.
 - A standing backlog shrinks the socket's buffer, so that the kernel drops the excess.
 
-Virtual time, as a share of the model's marginal rate, with the worst tower's fair share. The old column has two seeds, and the new one has one.
+Virtual time, as a share of the model's marginal rate, with the worst tower's fair share. Each figure is the mean of two seeds.
 
 | Case | Before | After |
 | --- | --- | --- |
-VIRTUAL
+| 16 even towers, three times the capacity, no noise | 91.7%, 87% | 92.9%, 97% |
+| Like `avalanche_overload` | 83.1%, 78% | 85.6%, 83% |
+| Like `memory_bound_overload` | 74.6%, 84% | 77.4%, 91% |
+| A quarter of the speed, model-bound | 68.8%, 77% | 76.1%, 85% |
+| The same, I/O-bound; in its first second | 70.2%, 69%; 3% | 94.5%, 90%; 81% |
+| A quota of 0.25 core, model-bound | 57.4%, 71% | 62.9%, 80% |
+| Links of 6 and 32 ms; the quiet tower at 32 ms | 55.8%, 97%; 100% on time | 65.5%, 94%; 99.6% on time |
+| A fixed cost of 12 ms: on time at 1,040 and 2,080 rows/s | 99.68%, 80.2% | 99.99%, 91.3% |
+| Its utilization at those rates | 18%, 27% | 38%, 78% |
 
 Datagrams per second that one worker answers within 40 ms, on loopback from four sender processes. The CPU's speed varied by a third between runs.
 

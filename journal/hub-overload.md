@@ -273,4 +273,4 @@ that was not measured on daemons.
 On daemons, `avalanche_overload` ran three times each at `e362c870` and `ede41960`, alternating, with under 0.8% steal time. It shows no clear gain: the goodput was
 2,545 to 2,800 rows/s before and 2,293 to 2,811 after. The worst tower's fair share fell from 77 to 85% to 65 to 78%.
 Both commits recovered to only 78 to 82% on time, against the expected 99%. That machine computed about 3,500 rows/s where the scenario assumes 8,000, so the
-ordinary load was probably near its capacity. No run of 0.4.3 there rules out a regression.
+ordinary load was probably near its capacity. [A later design](hub-load-control.md) removed this rule, and ruled out a regression.

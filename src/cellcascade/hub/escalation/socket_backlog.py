@@ -1,4 +1,4 @@
-"""Sheds the datagrams that a worker has no time to read (journal/hub-overload.md).
+"""Sheds the datagrams that a worker has no time to read (journal/hub-load-control.md).
 
 A refusal costs nearly as much as an answer. Discarding a datagram unread costs a twentieth, and a drop in the kernel
 costs the worker nothing.

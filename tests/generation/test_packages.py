@@ -65,6 +65,18 @@ async def test_a_package_resumes_after_a_restart_and_its_damage_is_repaired(clus
 
 
 @use_cluster
+async def test_an_activation_during_the_download_keeps_the_partial_package(cluster):
+    cluster.load_delays_s[MACHINE_IDS[0]] = 28
+    learned = cluster.core.publish_learned()
+    await asyncio.sleep(5)
+    number, (size_bytes,) = publish_model(cluster)
+    await cluster.wait_for_towers(learned, 40)
+    assert 5000 < cluster.downloaded_bytes[TOWER_ID] < size_bytes
+    await cluster.wait_for_towers(number, 90)
+    assert cluster.downloaded_bytes[TOWER_ID] < size_bytes + 5000
+
+
+@use_cluster
 async def test_sites_take_the_snapshot_if_the_core_has_lost_the_package(cluster):
     number, _ = publish_model(cluster)
     cluster.core.disk.delete_file(get_package_path(cluster, number))

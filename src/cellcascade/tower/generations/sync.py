@@ -354,9 +354,14 @@ class TowerGenerationSync:
             )
             history = [manifest.tower for manifest in manifests.values()]
             # Under a quota, each retry would download a deleted patch again.
-            patches = [model.patch for model in history if is_disk_full and model.patch]
+            encodings = [model.patch for model in history if is_disk_full and model.patch]
+            if not is_disk_full:  # An activation may have interrupted the download of a later generation.
+                later = (
+                    manifests[number] for number in numbers & manifests.keys() if number > self._state.get_active()
+                )
+                encodings = [package.blob for manifest in later for package in manifest.tower.packages]
             unfinished_spec = unfinished.tower.spec if unfinished else None
-            await run_job(_delete_blobs, self._blobs, specs, patches, unfinished_spec, history)
+            await run_job(_delete_blobs, self._blobs, specs, encodings, unfinished_spec, history)
             await self._save_active_model()
 
         await self._collections.submit_operation(delete_files)
@@ -383,8 +388,12 @@ def _list_stored_models(blobs: BlobStore, specs: list[BlobRef]) -> list[BlobRef]
 
 
 def _delete_blobs(
-    blobs: BlobStore, specs: list[BlobRef], patches: list[BlobRef], unfinished: BlobRef | None, history: list[ModelRef]
+    blobs: BlobStore,
+    specs: list[BlobRef],
+    encodings: list[BlobRef],
+    unfinished: BlobRef | None,
+    history: list[ModelRef],
 ) -> None:
-    """Keep the models `specs`, `patches`, and what the download of `unfinished` needs."""
-    refs = patches + [ref for spec in specs for ref in list_model_blobs(blobs, spec)]
+    """Keep the models `specs`, `encodings`, and what the download of `unfinished` needs."""
+    refs = encodings + [ref for spec in specs for ref in list_model_blobs(blobs, spec)]
     blobs.collect_garbage(refs + (list_download_inputs(blobs, unfinished, history) if unfinished else []))

@@ -9,8 +9,8 @@ from itertools import compress
 from typing import NamedTuple
 
 from cellcascade.config.fleet import Tower
-from cellcascade.link.datagram.schedule import PathState, compute_poll_interval_s, plan_schedule
-from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost
+from cellcascade.link.datagram.schedule import MAX_TICK_S, PathState, compute_poll_interval_s, plan_schedule
+from cellcascade.model.serving.cost import ModelCost
 from cellcascade.protocol.labelling import FALLBACK_AGE_NS
 
 _TRANSMISSION_S = 0.002
@@ -25,6 +25,9 @@ _MAX_LOSS_WITHOUT_COPIES = 0.0002
 _COPY_SLACK_SHARE = 0.25
 _TAIL_DEVIATIONS = 3.1
 """The 99.9th percentile of a normal distribution."""
+
+_FULL_CALL_LOAD = 0.75
+"""A threaded model is 99.9% on time at this share of its rate in calls of half of the mean slack."""
 
 _COLD_CALL_FACTOR = 2.2
 """After a sleep, the weights have left the caches in which a timing loop keeps them."""
@@ -55,15 +58,17 @@ def _compute_slack_s(tower: Tower) -> float:
     return FALLBACK_AGE_NS / 1e9 - tower.round_trip_ms / 1000 - _TRANSMISSION_S
 
 
-def can_escalate(tower: Tower, hub_cost: ModelCost) -> bool:
+def can_escalate(tower: Tower, hub_cost: ModelCost, thread_count: int) -> bool:
     """Return whether a row has time for the call in progress and for its own."""
+    if thread_count > 1:
+        return _compute_hub_slack_s(tower) >= 2 * (_compute_fixed_s(hub_cost) + 2 * hub_cost.row_s)
     return _compute_hub_slack_s(tower) >= 2.5 * (_compute_fixed_s(_add_margin(hub_cost)) + 2 * hub_cost.row_s)
 
 
-def sum_demand(towers: Sequence[Tower], escalation_share: float, hub_cost: ModelCost) -> Demand:
+def sum_demand(towers: Sequence[Tower], escalation_share: float, hub_cost: ModelCost, thread_count: int) -> Demand:
     """Every tower runs at its peak rate."""
     rows_per_s = escalation_share * sum(tower.peak_decisions_per_s for tower in towers)
-    reachable = [tower for tower in towers if can_escalate(tower, hub_cost)]
+    reachable = [tower for tower in towers if can_escalate(tower, hub_cost, thread_count)]
     slack_s = min(map(_compute_hub_slack_s, reachable), default=0)
     poll_s = max(_POLL_SLACK_SHARE * min(map(_compute_arrival_slack_s, reachable), default=0), _MIN_POLL_INTERVAL_S)
     batch_rates = [_compute_step_rate(tower, escalation_share, _compute_tick_s(tower)) for tower in towers]
@@ -82,13 +87,16 @@ def predict_tower_cores(tower: Tower, cost: ModelCost, escalation_share: float) 
     return _TOWER_BASE_CORES + max(row_cores, min(row_cores + fixed_cores, 1))
 
 
-def predict_worker_rows_per_s(demand: Demand, cost: ModelCost) -> float:
+def predict_worker_rows_per_s(demand: Demand, cost: ModelCost, thread_count: int) -> float:
     """Return the rate of this mix of rows that one worker answers 99.9% on time, or 0 if there is none.
 
     A call takes the rows that arrived during the previous one, so a row waits for up to two calls.
     """
     if not demand.rows_per_s:
         return 0.0
+    if thread_count > 1:  # The fixed cost dominates. The timing is a typical one, and needs no margin.
+        row_share = 1 - _compute_fixed_s(cost) / ((demand.hub_slack_s + MAX_TICK_S / 2) / 2)
+        return _FULL_CALL_LOAD * max(row_share, 0) / _compute_row_s(demand, cost)
     cost = _add_margin(cost)
     fixed_s, row_s = _compute_fixed_s(cost), _compute_row_s(demand, cost)
     batch_s = row_s * demand.rows_per_s / demand.batches_per_s
@@ -96,12 +104,12 @@ def predict_worker_rows_per_s(demand: Demand, cost: ModelCost) -> float:
         load = percent / 100
         call_s = fixed_s / (1 - load)
         deviation_s = math.sqrt(2 * call_s * load * batch_s / (1 - load))
-        if call_s <= HUB_CALL_S and 2 * call_s + _TAIL_DEVIATIONS * deviation_s <= demand.hub_slack_s:
+        if 2 * call_s + _TAIL_DEVIATIONS * deviation_s <= demand.hub_slack_s:
             return load / row_s
     return 0.0
 
 
-def predict_hub_cores(demand: Demand, cost: ModelCost, worker_counts: Sequence[int]) -> float:
+def predict_hub_cores(demand: Demand, cost: ModelCost, worker_counts: Sequence[int], thread_count: int) -> float:
     """Return the mean of all machines together. The fixed cost of calls fills the time that rows leave."""
     cores = _CONTROL_BASE_CORES * len(worker_counts) + _CONTROL_CORES_PER_TOWER * demand.tower_count
     if not demand.rows_per_s:
@@ -110,7 +118,7 @@ def predict_hub_cores(demand: Demand, cost: ModelCost, worker_counts: Sequence[i
     load = min(demand.rows_per_s / worker_count * _compute_row_s(demand, cost), 0.99)
     load = max(load, min(load + demand.rows_per_s / worker_count * cost.row_s, _MAX_LOAD_WITH_BACKUPS))
     interval_s = max(demand.poll_interval_s, fixed_s / (1 - load))
-    return cores + worker_count * (
+    return cores + worker_count * thread_count * (
         load + fixed_s * _compute_batch_rate(demand.datagrams_per_s / worker_count, interval_s)
     )
 

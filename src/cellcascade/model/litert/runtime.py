@@ -33,7 +33,7 @@ _CPU_ACCELERATOR = _FLOAT32_TYPE = 1
 _INTEGER_OPTION_TYPE, _ACCELERATORS_OPTION, _LOG_SEVERITY_OPTION, _SILENT_SEVERITY = 2, 24, 25, 4
 _INT8_FLAG = 0x1
 _CONSISTENT_ARITHMETIC_FLAG = 0x200
-"""Kernels that round alike on every x86-64 CPU with FMA. One differently rounded activation changes an answer."""
+"""Makes the AVX2 and AVX-512 kernels round alike. One differently rounded activation changes an answer."""
 _libc = ctypes.CDLL(None)
 _stderr_lock = threading.Lock()
 

@@ -66,6 +66,10 @@ The timers understate the cost. Alternating runs of the third design with and wi
 of which one logs, gave 3.9% for the last design. With inputs they gave 6.1%, which misses the target. Compressing the inputs of ordinary decisions is most of the difference, and
 no variant in the table above is faster on both kinds of data.
 
+Three towers on one CPU under simultaneous loads resolve 0.3%. In six such runs without training, the defaults cost 3.3 to 4.2% and inputs 5.6 to 7.3%, with a median of 5.7%. `perf` puts 1.3 points of the
+difference into the background process: Zstandard 0.5, the kernel 0.4, and copies 0.4. Joining a pass's rows before appending them gained nothing measurable.
+A transposition in blocks of 256 rows would save 0.07 points, and level -1 about 0.1 for 27% more bytes. The target stays missed.
+
 Compression runs in the background process, but writes have their own thread. That process has one thread, and a stalled append would block the jobs of a rollback.
 
 ## How a query reaches a tower

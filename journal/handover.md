@@ -87,4 +87,7 @@ Two mistakes that the first tests missed: the background process inherited the s
 
 What is left of the imports: aiohttp 77 ms, NumPy 47, ONNX and its runtime 70, cryptography 30, the project 80, the standard library and msgspec 75. Importing aiohttp later would help only the native socket, and would stall
 its first decisions. A supervisor that forks a preloaded process would save all of them, except when it is itself killed. It was not built.
-The dense model misses the target by up to 0.16 s at a load average of 95. That supervisor, or answering with the fallback model while the tower model loads, would each close the gap.
+The tower no longer imports aiohttp. LiteRT's conversion then took back that gain: on a busy host, the imports take 0.40 to 0.55 s, reading the model 0.10, and converting it about 0.2.
+The largest imports are NumPy with 72 ms, cryptography with 46 and ONNX Runtime with 34. The last cannot wait for its first use, because it holds the interpreter lock while it loads.
+A converted model in the run directory would save the 0.2 s for 10 MB of memory, and would still leave the gap near 1 s there.
+The dense model misses the target by up to 0.25 s on such a host. That supervisor, or answering with the fallback model while the tower model loads, would each close the gap.

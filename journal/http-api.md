@@ -49,3 +49,57 @@ affect a sequential client.
 
 Both listeners refused the 257th connection, so idle sockets locked out every new client. A higher limit only moves that
 point. They now close the connection that has been idle the longest. With 1,500 idle connections on each, new clients were served.
+
+## httptools again
+
+**Problem.** With learning, `bench tower` took 0.95 core at 2,000 requests/s against a target of 0.3. Beside aiohttp, the listener had grown a second parser for the
+request boundaries, a wrapper for the reads, and a response class that bypassed aiohttp's writer.
+
+**Roofline.** The same rows cost 0.11 to 0.15 core through the native socket. Each request adds three system calls, of which `send` takes 13 µs because it also delivers
+over loopback. That is about 0.04 core, so nothing in Python gets below 0.2.
+
+### Parser
+
+httptools reports no offsets, and the timing and the handover need the first and last byte of each request.
+
+| Option | Result |
+| --- | --- |
+| One streaming parser with callbacks for each connection | Not built. It cannot stop between two requests, and skips the body behind an upgrade offer |
+| **The listener finds the empty line and counts the body's bytes, and httptools parses the head and the chunks** | Chosen. A head is a pure function of its bytes, so a cache makes the usual one a dictionary lookup |
+
+An incomplete head is parsed again after each read, so that a TLS handshake gets its 400 at once. That is why a head now has at most 32 KiB instead of 128 lines of 8 kB.
+The dashboard and `/metrics` use the same listener, so no second one remains.
+
+### What each change gains
+
+Cores at 2,000 single-row requests/s without learning, on a busy Xeon virtual machine. Ranges cover three runs, alternating or at the same time on one CPU.
+
+| Change | Before | After |
+| --- | --- | --- |
+| All of the new listener, against aiohttp (single runs; JSON, and binary with IDs) | 0.84, 0.78 | 0.40, 0.37 |
+| Of that, reading at intervals instead of at each event | 0.48 to 0.61 | 0.28 to 0.30 |
+| Complete float32 rows skip the assembly of named inputs, and fewer temporary lists; measured together with an interval of 4 ms instead of 7 | Binary 0.27 to 0.30, JSON 0.39 to 0.40 | 0.24 to 0.30, 0.30 to 0.40 |
+| An interval of 6 ms instead of 4 | 0.26 to 0.28 | 0.23 to 0.25 |
+
+The guess was that the parser would be the gain. Half of it is the wake-ups: the listener has its own epoll instance, which the tick reads with one call. A poll also proves
+that the other sockets were empty, which bounds the kernel's coarse receive time from below.
+
+Polling would cap a closed-loop client at one request per connection and interval. So it needs overlapping requests *and* an idle connection: a pool that is exhausted is waiting for the tower.
+One sequential connection rose from 1,260 to 1,860 requests/s, four from 1,360 to 3,470, and 32 from 3,200 to 4,700, each with 5% escalations. This replaced the wait after a batch with several callers.
+
+### What is left
+
+The interpreter has 77% of the samples, and the kernel 10%. Reading and decoding take about 42 µs for each request, the decision 27, and the response 37, all with cold caches. No function has 4%.
+
+| Not built | Estimate from the profile |
+| --- | --- |
+| One queue entry for all small requests of a poll | 6 to 8%, but they would become one caller for the fair share |
+| A byte template for the response | 2% |
+| A cached layout that skips NumPy for a repeated binary header | 6%, with a second decoder |
+| No `TCP_INFO` while polling | 4%, but a row would count 3 ms older on average |
+
+### Against mosec
+
+`tools/measure_tower_peer.py`; the figures are in [the manual](../docs/performance.md#tower). The aim was half of the peer's CPU time, and it is missed. mosec's HTTP server is in Rust, and its Python worker
+sees only a batch of raw rows. Half of its time is less than the tower needs for the same rows through the native socket, with the gate, the escalations and the log.
+With the dense model, a setting of 6 ms gives mosec larger batches than the tower allows itself, and a median latency of 10 to 17 ms against 6.5.

@@ -186,3 +186,39 @@ vectorized sort. Each took 0.3 MB, and both were removed. The peak fell from 59.
 | Not importing `httptools`, `_strptime` and the IDNA codec | 0.6 MB less, estimated from their imports | HTTP is on by default, and `ssl` uses the others |
 
 A tower already avoids `numpy.random`, `cryptography.x509`, `safetensors`, `zstandard`, `sqlite3` and ONNX Runtime.
+
+## A poll every 4 ms
+
+**Problem.** The local p99.9 was 9.7 ms against a target of 7, at 0.14 core against a limit of 0.2. A row waited for a tick of 7 ms, and the lab's client adds up to 2 ms.
+
+The clients of a cheap model are now read every 4 ms, while batches for the hub keep their interval. A dense model keeps the longer wait, because its call costs more than a wake-up.
+With two towers on one CPU at the same time, three runs each, that alone costs 21 to 23% at 2,000 requests/s, and 9 to 10% at 150 requests of four rows. A poll every 3 ms would exceed 0.2 core.
+An interval that follows the rate would cost less, but a tower at half the peak rate would then have had the longer tail.
+
+Timers around every task step and collection showed what else delays a row by more than a millisecond, in 30 s:
+
+| Cause | Count | Mean | Change |
+| --- | --- | --- | --- |
+| The history copies a second's decisions into columns | 25, and others inside a step | 1.4 ms | It copies after 32 calls. The CPU time is the same within 1% |
+| Long steps, including those copies; the others probably sample outcomes or plan the link | 41 | 1.6 ms | None |
+| Starting a training job, the disk queue, key exchanges | 20 | 1.1 to 3 ms | None |
+| The input monitor; the garbage collector | 9; 4 | 0.9; 0.5 ms | None |
+
+The floor is the interval, the client's 2 ms, half a millisecond of timer rounding and a step of 0.4 ms: 6.9 ms. So the target holds only on a host that never stalls.
+
+### The towers of `mixed_backhaul`
+
+The target is 8 cores instead of 12. In a copy with 30 towers and without the rollout and the avalanche, a tower took 57 ms/s, which is already 8.5 cores for 150.
+
+| Step | Wall time | Share of the steps' time |
+| --- | --- | --- |
+| One request of four rows, at its event | 190 µs, and about 60 to read it | 20% |
+| The same with an escalation | 410 to 520 µs | 12% |
+| A tick with rows | 310 to 770 µs | 53% |
+| A tick or a timer without rows | 100 to 350 µs | 12% |
+
+A request runs about 70 Python functions and 8 NumPy calls, each from cold caches. The gate has 8% of the samples and the model 4%, and nothing else has 5%. At 22,500 requests a second,
+reading and deciding them one by one would take 5.6 cores. Polling breaks even at one request per tick, which is where it starts, and a longer tick conflicts with the latency.
+Skipping the check for due hub answers before a cheap call, and computing the row shape once, about paid for the shorter poll: 1.845 against 1.828 cores in one pair. A real cut needs compiled code on this path.
+
+Two profilers misled. py-spy without pauses put 65% of the samples into the idle event loop. `SIGPROF` fires on the kernel's 4 ms tick, so with a 4 ms poll it always sampled the same phase.

@@ -43,6 +43,22 @@ Only a refusal before the parser is cheap enough, so these requests get 503 and 
 
 The 0.2 s before the limit starts keep bursts, stalls and closed-loop clients from getting refusals. A load that hovers around the capacity still has 20 to 25% late answers.
 
+With the [listener on httptools](http-api.md#httptools-again), 3,500 single-row requests/s are no overload, and 7,000 are answered through the fallback model. The refusals remain for
+higher rates. They now follow the parsing of the head, which is a cache lookup.
+
+## A cheap model
+
+At twice its capacity, the small model kept 60% of it. To keep 80%, a shed row may cost a sixth of a computed one, which is 1.6 µs. Each step shed about 90 rows with some 40 NumPy calls.
+A cheap model now sheds down to half of the limit, so that one call takes the excess of several steps. Computed rows/s at 200,000 offered, in two alternating pairs, with a capacity near 100,000:
+
+| Rows per frame | Before | After |
+| --- | --- | --- |
+| 16 | 77,900; 65,300 | 96,500; 77,800 |
+| 1 | 75,600; 61,700 | 83,000; 64,500 |
+
+The second pair ran while the host was slower, and its capacity was not measured. Splitting single-row frames costs another 0.4 µs for each row. A regular expression that matches a whole run of
+frames might halve that, and was not built.
+
 ## Priority
 
 `nice` affects only the calling thread, but later threads and a restarted training process would inherit it. `SCHED_RESET_ON_FORK` prevents that.

@@ -193,6 +193,8 @@ A tower already avoids `numpy.random`, `cryptography.x509`, `safetensors`, `zsta
 
 The clients of a cheap model are now read every 4 ms, while batches for the hub keep their interval. A dense model keeps the longer wait, because its call costs more than a wake-up.
 With two towers on one CPU at the same time, three runs each, that alone costs 21 to 23% at 2,000 requests/s, and 9 to 10% at 150 requests of four rows. A poll every 3 ms would exceed 0.2 core.
+In an avalanche, the shorter poll was the largest obstacle to the target of 5.5 cores for 60 towers. The two targets conflict there, and CPU time is the scarcer one,
+so above 20% of escalations the interval is the tick again, with the earlier local latency.
 An interval that follows the rate would cost less, but a tower at half the peak rate would then have had the longer tail.
 
 Timers around every task step and collection showed what else delays a row by more than a millisecond, in 30 s:

@@ -80,7 +80,7 @@ def sum_demand(towers: Sequence[Tower], escalation_share: float, hub_cost: Model
 def predict_tower_cores(tower: Tower, cost: ModelCost, escalation_share: float) -> float:
     """Return the mean at the tower's peak rate, without training. Above 1, the tower cannot keep up."""
     rate, call_s = tower.peak_decisions_per_s, _COLD_CALL_FACTOR * cost.fixed_s
-    tick_s = compute_poll_interval_s(_compute_tick_s(tower), call_s)
+    tick_s = compute_poll_interval_s(_compute_tick_s(tower), call_s, escalation_share)
     row_cores = rate * (cost.row_s + _TOWER_STEP_COST.row_s + escalation_share * _TOWER_BATCH_COST.row_s)
     fixed_cores = _compute_step_rate(tower, 1, tick_s) * (call_s + _TOWER_STEP_COST.fixed_s)
     fixed_cores += _compute_step_rate(tower, escalation_share, tick_s) * _TOWER_BATCH_COST.fixed_s

@@ -26,18 +26,20 @@ async def test_response_that_arrives_after_an_activation_does_not_postpone_its_s
 
 
 @pytest.mark.parametrize(
-    ("tick_ms", "call_ms", "clients", "expected_ms"),
+    ("tick_ms", "call_ms", "escalation_share", "clients", "expected_ms"),
     [
-        (7, 0.05, ["native"], 4),
-        (7, 0.05, ["http"], 6),
-        (7, 0.05, ["native", "http"], 4),
-        (7, 2, ["native"], 5),
-        (7, 5, ["http"], 4),
-        (2, 0.05, ["http"], 2),
+        (7, 0.05, 0.05, ["native"], 4),
+        (7, 0.05, 0.4, ["native"], 6.95),
+        (7, 0.05, 0.05, ["http"], 6),
+        (7, 0.05, 0.05, ["native", "http"], 4),
+        (7, 2, 0.05, ["native"], 5),
+        (7, 5, 0.05, ["http"], 4),
+        (2, 0.05, 0.4, ["http"], 2),
     ],
 )
-async def test_only_costly_work_lengthens_the_wait_for_a_poll(tick_ms, call_ms, clients, expected_ms):
+async def test_only_costly_work_lengthens_the_wait_for_a_poll(tick_ms, call_ms, escalation_share, clients, expected_ms):
     link, decider = mock.Mock(), mock.Mock(queued_row_count=0, call_time_s=call_ms / 1000)
+    decider.get_uncertain_share.return_value = escalation_share
     link.scheduler.transfer_due_s = -math.inf
     with mock.patch("cellcascade.tower.decisions.step_loop.HubRouter"):
         steps = StepLoop(mock.Mock(), link, decider, mock.Mock(), lambda: 0)

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 MAX_TICK_S = 0.007
 """A wake-up and a model call cost more than ten rows. The rest of the local deadline must absorb a stall."""
-_POLL_INTERVAL_S, _MAX_CHEAP_CALL_S = 0.004, 0.0003
+_POLL_INTERVAL_S, _MAX_CHEAP_CALL_S, _AVALANCHE_SHARE = 0.004, 0.0003, 0.2
 HOST_TIME_S = 0.001
 """The least time that the tower and the hub need for a row."""
 _BATCHING_SHARE, _MAX_BATCHING_SHARE, _FRAGMENT_SHARE = 1 / 6, 0.4, 1 / 3
@@ -75,12 +75,12 @@ def plan_schedule(path: PathState) -> Schedule:
     return Schedule(path.slack_s, tick_s, send_interval_s, exact_time_s, fragment_time_s, attempt_count)
 
 
-def compute_poll_interval_s(tick_s: float, call_time_s: float) -> float:
+def compute_poll_interval_s(tick_s: float, call_time_s: float, escalation_share: float) -> float:
     """Return how often a busy tower reads its clients. A row waits for the poll, and then for the model's call.
 
-    Only a costly call gains enough from a larger batch to justify a longer wait (journal/tower-latency.md).
+    Only a costly call or an avalanche of escalations justifies a longer wait (journal/tower-latency.md).
     """
-    is_costly = call_time_s > _MAX_CHEAP_CALL_S
+    is_costly = call_time_s > _MAX_CHEAP_CALL_S or escalation_share > _AVALANCHE_SHARE
     return min(tick_s, max(MAX_TICK_S - call_time_s, _POLL_INTERVAL_S) if is_costly else _POLL_INTERVAL_S)
 
 

@@ -63,6 +63,7 @@ class Decider:
         self._on_missing_issue_time = on_missing_issue_time
         self.queue = RequestQueue()
         self._shedder = Shedder(metrics, history, account, self.reject_requests)
+        self.get_uncertain_share = self._shedder.get_uncertain_share
         with np.errstate(invalid="ignore"):  # Entering it for each batch would add 1.4% to the tower's CPU time.
             self._run_without_warnings = contextvars.copy_context().run
 

@@ -47,13 +47,16 @@ class Shedder:
         self._computed_count = decay * self._computed_count + row_count
         self._uncertain_count = decay * self._uncertain_count + uncertain_count
 
+    def get_uncertain_share(self) -> float:
+        return self._uncertain_count / max(self._computed_count, 1)
+
     def shed_rows(self, chunks: list[Chunk], active: ServedModel | None) -> None:
         """Give each row the answer of its generation's fallback model, or else an error."""
         metrics = self._metrics
         for model, group in groupby(chunks, itemgetter(0)):
             row_count = count_rows(model_chunks := list(group))
             decision_count = self._answer_chunks(model, model_chunks)
-            self._miss_remainder += row_count * self._uncertain_count / max(self._computed_count, 1)
+            self._miss_remainder += row_count * self.get_uncertain_share()
             miss_count, self._miss_remainder = divmod(self._miss_remainder, 1)
             self._account.record_miss(MissCause.TOWER_STALL, int(miss_count))
             metrics["shed_rows_total"] += row_count

@@ -159,7 +159,9 @@ class StepLoop:
             return
         is_http_only = len(self.polls) == 1 and self.polls[0] is self._http_poll
         work_s = max(self._decider.call_time_s, _HTTP_WORK_S if is_http_only else 0.0)
-        interval_s = compute_poll_interval_s(self.escalator.schedule.tick_s, work_s)
+        interval_s = compute_poll_interval_s(
+            self.escalator.schedule.tick_s, work_s, self._decider.get_uncertain_share()
+        )
         is_on_time = abs(start_s - self._tick_s) < interval_s / 2
         self._tick_s = (self._tick_s if is_on_time else start_s) + interval_s
 

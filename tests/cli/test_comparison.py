@@ -4,13 +4,14 @@ import dataclasses
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from cellcascade.cli import comparison as command
 from cellcascade.cli.releases import _format_generations, fetch_generation_rows
 from cellcascade.core.validation.comparison import compare_pairs
 from cellcascade.core.validation.recent_rows import HOLDOUT_INTERVAL, weight_equally
 from cellcascade.errors import InputError
-from cellcascade.generation.comparison import Z_95
+from cellcascade.generation.comparison import Z_95, Comparison
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.format.rows_csv import format_rows_csv
 from cellcascade.model.spec import DecisionType
@@ -122,3 +123,14 @@ async def test_generations_shows_each_one_against_its_parent_on_the_same_rows(co
     assert rows[0]["comparison"]["types"] == [expected | {"figures": expected["figures"][:2]}]
     old, new = (expected["figures"][1][key]["mean"] for key in ("reference", "candidate"))
     assert f"{old:.4f} -> {new:.4f}" in _format_generations(rows)
+
+
+@run_on_core()
+async def test_import_is_compared_with_the_generation_that_it_replaces(core):
+    await core.fold_deltas(build_delta(0, rows=build_rows(1000, 7)))
+    number = await core.client.publish_models(build_pair(1))
+
+    recorded = core.get_snapshot().state.get_record(number).comparison
+    (expected,) = (await command.fetch_comparison(core.client, 2, number)).types
+    assert recorded == Comparison(2, (replace(expected, figures=expected.figures[:2]),))
+    assert expected.changed_share > 0

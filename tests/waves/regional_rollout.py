@@ -36,9 +36,10 @@ def draw_rows(row_count, seed, is_north):
     return LabelledRows(np.zeros(row_count, np.uint8), features, labels.astype(np.uint8))
 
 
-def train_pair(seed, is_weak_in_north=False):
+def train_pair(seed, is_weak_in_north=False, is_inverted=False):
     is_north = np.arange(6000) % 3 == 0
     rows = draw_rows(len(is_north), seed, is_north)
+    rows.labels[:] ^= is_inverted
     if is_weak_in_north:
         rows.labels[is_north] = np.arange(is_north.sum()) % 2
     options = {"tower_widths": (16,), "hub_widths": (32,), "escalation_share": 0.05, "step_count": 400, "seed": seed}

@@ -26,11 +26,13 @@ from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.core.validation.action_changes import count_fleet_changes
 from cellcascade.core.validation.child_process import ResultT, run_in_child
 from cellcascade.core.validation.class_evidence import check_class_evidence
+from cellcascade.core.validation.comparison import compare_with_parent
 from cellcascade.core.validation.fallback_rows import complete_fallback_models
 from cellcascade.core.validation.import_precision import validate_import_precision
 from cellcascade.core.validation.model_checks import compute_import_row_limit, validate_import
 from cellcascade.core.validation.recent_rows import decode_state
 from cellcascade.errors import InputError
+from cellcascade.generation.comparison import Comparison, TypeComparison
 from cellcascade.generation.manifest import EMPTY_LEDGER, Manifest
 from cellcascade.generation.model_store import load_model
 from cellcascade.generation.operator_messages import PUBLISH, ActionChanges, PublishProgress, PublishRequest
@@ -280,9 +282,11 @@ class Importer:
             with contextlib.suppress(CallError, InputError):  # This only records the schema of the trusted rows.
                 schema = await read_schema(base.released, blobs.read_blob)
                 _, base = await read_trusted_rows(self._replica, base, schema)
+        if request.promoted_shadow and base.released:  # The released generation has kept learning since the validation.
+            current = await blobs.load_pair(base.released)
         inputs = pair, current, samples, self._context.fleet.learning, trusted_rows, request.skip_validation
         released_gates = base.released.gates if base.released else ()
-        is_validated, gates, changes = await asyncio.to_thread(
+        is_validated, gates, changes, compared_types = await asyncio.to_thread(
             lambda: self._evaluate_models(_validate_pair, *inputs, released_gates)
         )
         self._action_changes = {request.request_id: changes}
@@ -300,6 +304,8 @@ class Importer:
             transition = self._releaser.plan_trial(lineage, compute_spec_ref(pair.hub.spec) != base.released.hub.spec)
 
         def release_generation(state: CoreState) -> CoreState:
+            if compared_types:
+                state = state.update_record(lineage, comparison=Comparison(base.state.release.released, compared_types))
             state = state.update_release(rollout=rollout)
             if rollout and is_shadow:
                 return state.update_record(
@@ -382,14 +388,15 @@ def _validate_pair(
     trusted_rows: bytes | None,
     skip_validation: bool,
     released_gates: tuple[Gate, ...],
-) -> tuple[bool, tuple[Gate, ...], ActionChanges | None]:
+) -> tuple[bool, tuple[Gate, ...], ActionChanges | None, tuple[TypeComparison, ...]]:
     """Return whether `pair` was validated on labelled rows, its gates with their row encodings, and what it changes."""
     recent = decode_state(samples).get_rows(pair)[: compute_import_row_limit(pair)]
     pair = inherit_class_weights(pair, released_gates, recent.rows)
     is_validated = not skip_validation and validate_import(pair, current, samples, settings, trusted_rows)
     changes = count_fleet_changes(pair, current, samples, trusted_rows) if current else None
     pair = validate_import_precision(pair, samples, skip_validation)
-    return is_validated, complete_fallback_models(pair, recent.rows, trusted_rows).gates, changes
+    compared_types = compare_with_parent(pair, current, decode_state(samples)) if current else ()
+    return is_validated, complete_fallback_models(pair, recent.rows, trusted_rows).gates, changes, compared_types
 
 
 def _describe_command(request: PublishRequest) -> str:

@@ -18,3 +18,25 @@ The status document has 164 kB, and a search across all towers takes 35 ms.
 
 Explanations of conditions are not metric labels: they contain changing numbers, which would restart an alert's `for`
 interval. A failed generation's reason never changes, so that alert carries it.
+
+## Labels, states and the worst towers
+
+The site's event loop had no room for more work per tower ([core-scale.md](core-scale.md)).
+
+| View | Source |
+| --- | --- |
+| Towers by label | The page reads each label's tower indices once per fleet file, and counts the states that the status document already has. Sums by label in the background pass would have repeated that pass for each label |
+| Search by state | The same summary. Deciding `degraded` from the reports would visit every tower for each query |
+| Worst towers | One sort of an array that each hub's summary already computes. They are ranked by failures a second, because by share every quiet tower with one miss ties for first |
+| A selector's sums | These need every matching report. They are computed 50 towers at a time, and a large result is reused so that it takes 3% of the time |
+
+With 9,000 synthetic towers on a busy shared Xeon, in CPU time, three alternating runs:
+
+| | Before | After |
+| --- | --- | --- |
+| The pass, µs per tower (best of five) | 25, 23, 29 | 25, 28, 23 |
+| Longest stall of a text search with 1,650 matches, ms | 224, 209, 159 | 92, 98, 55 |
+| A selector with 3,000 towers: total, and longest stall, ms | | 194 to 308, 21 to 37 |
+
+The quality chart had dropped the towers' own scores as soon as any generation had scores on samples. Those arrive a round later, so the generation in service was always missing. It now draws both.
+The 5% loss of a new link was the scheduler's assumption of one loss in 20 exchanges, which the metric had copied.

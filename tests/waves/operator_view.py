@@ -21,7 +21,7 @@ def run_operator_commands(fleet, promoted, weak):
     assert result["row_count"] > 100 and 0 < result["changed_share"] < 0.5 and len(result["figures"]) == 6
     rows = {row["number"]: row for row in fleet.run_command("generations", "--limit=64", VIEWER)}
     assert all(rows[number]["comparison"]["reference"] < number for number in (promoted, weak))
-    for arguments in (("rollback", VIEWER), ("promote", VIEWER), ("decisions", "west-0", PUBLISHER)):
+    for arguments in (("rollback", VIEWER), ("pause", VIEWER), ("decisions", "west-0", PUBLISHER)):
         with pytest.raises(RuntimeError, match="permission denied"):
             fleet.run_command(*arguments)
     with pytest.raises(RuntimeError, match="log loss"):

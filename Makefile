@@ -24,7 +24,7 @@ lint: $(UV)
 
 test: lint
 	$(UV) tool run --quiet pip --python .venv/bin/python install --quiet --no-compile $(TORCH)
-	tools/fetch-programs .tools/debian etcd-server prometheus libfaketime
+	tools/fetch-programs .tools/debian etcd-server prometheus libfaketime chromium
 	OMP_NUM_THREADS=1 .venv/bin/pytest -q -n auto --maxprocesses 20 --dist worksteal -m "not cluster"
 	.venv/bin/pytest -q -n $$(($$(nproc) / 8)) --dist loadfile -m cluster
 	$(MAKE) test-lowest

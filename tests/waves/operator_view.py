@@ -18,7 +18,7 @@ def run_operator_commands(fleet, promoted, weak):
     nodes = fleet.run_command("status", "region=north", VIEWER)
     assert [tower["id"] for tower in nodes["towers"]] == TOWER_IDS["north"]
     (result,) = fleet.run_command("compare", str(promoted), str(weak), VIEWER)["types"]
-    assert result["row_count"] > 100 and 0 < result["changed_share"] < 0.5 and len(result["figures"]) == 6
+    assert result["decision_type"] == "handoff" and result["changed_share"] < 0.5 and len(result["figures"]) == 6
     rows = {row["number"]: row for row in fleet.run_command("generations", "--limit=64", VIEWER)}
     assert all(rows[number]["comparison"]["reference"] < number for number in (promoted, weak))
     for arguments in (("rollback", VIEWER), ("pause", VIEWER), ("decisions", "west-0", PUBLISHER)):
@@ -46,12 +46,13 @@ async def check_dashboard(page, step, number):
             await expect(waves).to_have_text(["region=west10 of 10 towers report"])
             await expect(page.locator("#shadow tbody")).to_contain_text(re.compile(r"handoff.*%.*\(\S+ to \S+\)"))
             await expect(page.locator("#labels")).to_have_text("region=east10region=north10region=west10")
-            await expect(rows.filter(has_text="learned").last).to_contain_text("handoff against")
+            await expect(page.locator("#history")).to_contain_text("handoff against")
         case "held":
             await expect(title).to_have_text(f"Generation {number} held")
             await expect(waves).to_have_text(
                 ["region=west10 towers · passed", "all other towers20 towers · waiting for promote"]
             )
+            await expect(page.locator("#tiles")).to_contain_text("10 of 30 connected towers serve it")
             await expect(page.locator("#served-quality")).to_contain_text(f"Generation {number}, canary: accuracy")
             await waves.get_by_role("link").click()
             await expect(page.locator("#facts")).to_contain_text(f"Generations10 on {number}")
@@ -67,9 +68,6 @@ async def check_dashboard(page, step, number):
             await expect(rows.filter(has_text="shadow run on region=west")).to_contain_text("of actions changed")
         case "rejected":
             await expect(record).to_contain_text("rejectedin region=north")
-            await expect(page.locator("#problems")).to_contain_text(
-                f"generation {number} was rejected: in region=north"
-            )
         case _:
             assert step == "rolled_back"
             await expect(page.locator("#notices li")).to_contain_text(

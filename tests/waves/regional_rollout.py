@@ -122,6 +122,7 @@ def run_rollouts(fleet):
     scores = fleet.wait_for_core(read_shadow_result)
     assert 0 < scores["changed_share"] < 0.1
     assert -0.05 < scores["interval"][0] < scores["cost_difference"] < scores["interval"][1] < 0.05
+    fleet.wait_for_core(lambda core: any(item["comparison"] for item in core["history"]))  # The core has enough rows.
     yield "shadow", shadow
 
     number = fleet.run_command("promote", "region=west")["generation"]

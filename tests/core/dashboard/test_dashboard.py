@@ -290,6 +290,12 @@ async def test_dashboard_shows_unknown_values_without_reports_and_without_a_quor
             overviews.append(CoreStatus("core-a", release, False, 0, None, history[8 - number :]))
             await page.reload()
             await expect(page.locator("#tiles strong").last).to_have_text(expected_text)
+        withheld = replace(HISTORY[2], generation=6, verdict="withheld")
+        overviews.append(
+            CoreStatus("core-a", Release(sequence=9, head=6, released=5), False, 0, None, [withheld, *HISTORY])
+        )
+        await page.reload()
+        await expect(page.locator("#tiles strong").last).to_have_text("Generation 4 rejected")
 
 
 def test_trend_omits_the_partial_sums_at_both_ends_of_an_outage():

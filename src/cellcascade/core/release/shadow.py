@@ -3,12 +3,11 @@
 import math
 from collections.abc import Iterable
 
+from cellcascade.generation.comparison import Estimate
 from cellcascade.generation.history import ShadowResult, ShadowTypeResult
 from cellcascade.generation.rollout import Rollout
 from cellcascade.model.training.action_costs import merge_comparisons
 from cellcascade.telemetry.node_reports import NodeReports
-
-STANDARD_ERRORS_95 = 1.96
 
 
 def summarize_shadow(rollout: Rollout, towers: Iterable[NodeReports]) -> ShadowResult:
@@ -24,8 +23,8 @@ def summarize_shadow(rollout: Rollout, towers: Iterable[NodeReports]) -> ShadowR
         result = ShadowTypeResult(decision_type.label, row_count, changed_share)
         if item := by_type.get(decision_type):
             difference = (item.cost_sum - item.reference_sum) / item.row_count
-            margin = STANDARD_ERRORS_95 * math.sqrt(item.variance) / item.row_count
-            costs = item.reference_sum / item.row_count, difference, (difference - margin, difference + margin)
+            interval = Estimate(difference, math.sqrt(item.variance) / item.row_count).compute_interval()
+            costs = item.reference_sum / item.row_count, difference, interval
             result = ShadowTypeResult(decision_type.label, row_count, changed_share, item.row_count, *costs)
         types.append(result)
     return ShadowResult(rollout.waves[0].selector, rollout.waves[0].tower_count, len(parts), tuple(types))

@@ -44,7 +44,7 @@ function renderTiles({ core, fleet: { towers, hubs, has_outage: hasOutage }, tre
     ["On-time escalations", onTime, "on_time_share", [0.99, 1], formatShare],
     ["Decisions per second", decisions, "decisions_per_s", [0, 1], formatCount],
     ["Connected towers", [towerText, machineText, hasOutage], "connected_count", [0, towers.tower_count], formatCount],
-    ["Rollout", describeRollout(core, trend.at(-1).rollout_share), "rollout_share", [0, 1], (share) => formatShare(share, 0)],
+    ["Rollout", describeRollout(core, towers, trend.at(-1).rollout_share), "rollout_share", [0, 1], (share) => formatShare(share, 0)],
   ].map(([title, [text, caption, isAlarm], name, limits, formatValue]) => {
     const chart = createChart(times, { accent: trend.map((point) => point[name]) }, limits, formatTime, formatValue);
     return createElement("article", "", createElement("h2", "", title), createElement("strong", isAlarm ? "alarm" : "", text), createElement("small", "", caption), chart);

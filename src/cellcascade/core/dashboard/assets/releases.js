@@ -67,17 +67,20 @@ function describeMissingRelease(core) {
 }
 
 // Returns the text, the caption and the alarm state of the rollout tile. The rollout of a rollback is not a success.
-export function describeRollout(core, rolloutShare) {
+export function describeRollout(core, towers, rolloutShare) {
   if (!core?.release) return describeMissingRelease(core);
   const { released } = core.release;
   const progress = rolloutShare === null ? ["Unknown", `share of towers on generation ${released}`] : [formatShare(rolloutShare), `of connected towers on generation ${released}`];
-  const [newest, previous] = core.history;
+  const [newest, previous] = core.history.filter((record) => record.verdict !== "withheld" || record.kind === "import");
   const failed = [newest, newest?.kind === "rollback" && previous].find((record) => FAILED_VERDICTS.includes(record?.verdict));
   if (failed) {
     const verdict = failed.verdict === "rejected" || failed.generation === released ? failed.verdict : "rolled back";
     return [`Generation ${failed.generation} ${verdict}`, progress.join(" "), true];
   }
-  if (core.rollout) return [describeRolloutState(core.rollout), progress.join(" "), false];
+  if (core.rollout) {
+    const count = towers.generation_counts[core.rollout.generation] ?? 0;
+    return [describeRolloutState(core.rollout), `${formatCount(count)} of ${formatCount(towers.connected_count)} connected towers serve it`, false];
+  }
   if (core.trial && core.trial.stage !== "fleet") return [`Generation ${core.trial.generation} in trial`, describeTrial(core.trial), false];
   return progress;
 }

@@ -10,6 +10,7 @@ import msgspec
 
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.core.service import CoreService
+from cellcascade.core.store.replica import ConflictError
 from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchHeader, BatchOffer
 from cellcascade.delta.records import Receipt
 from cellcascade.generation.messages import READ_BLOB, BlobChunk
@@ -84,7 +85,10 @@ class VirtualCore:
 
     async def fold_deltas(self, *deltas):
         head = (await self.get_release()).head
-        await self.submit_batch(build_batch(*deltas))
+        try:
+            await self.submit_batch(build_batch(*deltas))
+        except ConflictError:  # The site's claim of the round met one of its background commits. A hub retries too.
+            await self.submit_batch(build_batch(*deltas))
         await self.wait_for_head(head + 1)
 
     async def wait_for_commit(self, number):

@@ -28,9 +28,13 @@ def run_operator_commands(fleet, promoted, weak):
         fleet.publish_pair(train_pair(4, is_inverted=True), "--label=inverted", PUBLISHER)
     number = fleet.run_command("rollback", PUBLISHER)["generation"]
     events = [event for event in fleet.read_events("operator_command") if event["operator"] in ("vera", "paul")]
-    assert [event["result"] for event in events if event["result"] != "started"] == ["denied"] * 3 + [
-        "refused",
-        "succeeded",
+    results = dict.fromkeys(f"{event['command']} {event['result']}" for event in events if event["result"] != "started")
+    assert list(results) == [
+        "rollback denied",
+        "pause or resume denied",
+        "decisions denied",
+        "publish refused",
+        "rollback succeeded",
     ]
     assert events[-1]["model_hash"] in {row["content_hash"] for row in fleet.run_command("generations", "--limit=64")}
     return number

@@ -33,6 +33,8 @@ def prepare_daemon(role_name: str, description: str, arguments: list[str]) -> tu
             signal.signal(signal.SIGALRM, signal.SIG_IGN)
     if len(options.id) > (len(set(options.id)) if role_name == "tower" else 1):
         parser.error("--id may be repeated only for different towers")
+    if role_name != "core":  # aiohttp's import would spend 0.1 s on the public authorities, which it never trusts.
+        os.environ["SSL_CERT_FILE"] = os.devnull
     gc.disable()  # Until the imports have ended. Collections would take an eighth of their time.
     try:
         return options, _prepare_tower(options) if role_name == "tower" else Launch()

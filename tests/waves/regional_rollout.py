@@ -36,9 +36,10 @@ def draw_rows(row_count, seed, is_north):
     return LabelledRows(np.zeros(row_count, np.uint8), features, labels.astype(np.uint8))
 
 
-def train_pair(seed, is_weak_in_north=False):
+def train_pair(seed, is_weak_in_north=False, is_inverted=False):
     is_north = np.arange(6000) % 3 == 0
     rows = draw_rows(len(is_north), seed, is_north)
+    rows.labels[:] ^= is_inverted
     if is_weak_in_north:
         rows.labels[is_north] = np.arange(is_north.sum()) % 2
     options = {"tower_widths": (16,), "hub_widths": (32,), "escalation_share": 0.05, "step_count": 400, "seed": seed}
@@ -121,6 +122,7 @@ def run_rollouts(fleet):
     scores = fleet.wait_for_core(read_shadow_result)
     assert 0 < scores["changed_share"] < 0.1
     assert -0.05 < scores["interval"][0] < scores["cost_difference"] < scores["interval"][1] < 0.05
+    fleet.wait_for_core(lambda core: any(item["comparison"] for item in core["history"]))  # The core has enough rows.
     yield "shadow", shadow
 
     number = fleet.run_command("promote", "region=west")["generation"]

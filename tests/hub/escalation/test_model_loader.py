@@ -67,8 +67,9 @@ def test_second_runtime_is_loaded_only_if_it_fits_in_memory(tmp_path, monkeypatc
     assert load_runtime.call_count == expected_count
 
 
-def test_threaded_structure_is_timed_only_once_and_leaves_a_core_free(tmp_path, monkeypatch):
-    costs = [cost.ModelCost(0.05, 2e-3), cost.ModelCost(0.01, 3e-4)]
+@pytest.mark.parametrize("fixed_s", [0.01, 0.02])
+def test_threaded_structure_is_timed_only_once_and_leaves_a_core_free(tmp_path, monkeypatch, fixed_s):
+    costs = [cost.ModelCost(0.05, 2e-3), cost.ModelCost(fixed_s, 3e-4)]
     monkeypatch.setattr(model_loader, "measure_cost", Mock(side_effect=costs))
     monkeypatch.setattr(model_loader, "load_runtime", load_runtime := Mock(wraps=model_loader.load_runtime))
     loader = ModelLoader(tmp_path, 1, 8, None)

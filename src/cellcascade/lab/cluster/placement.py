@@ -19,11 +19,11 @@ def sort_cpus(cpus: Collection[int], softirqs_path: Path = Path("/proc/softirqs"
 
 
 def assign_reserved_cpus(plan: Plan, host_index: int, cpus: Sequence[int]) -> dict[str, list[int]]:
-    """Return each process's reserved CPUs, from the end of `cpus`. Hubs take at most half of what the towers leave."""
+    """Return each process's reserved CPUs, from the end of `cpus`. Hubs leave half of the rest, or 8 CPUs."""
     assignment = _assign_tower_cpus(plan, host_index, cpus)
     free_cpus = sorted(set(cpus).difference(*assignment.values()), key=cpus.index)
     machine_ids, cpu_count = plan.list_nodes(host_index, Role.HUB), plan.scenario.quotas.hub_cpu_count
-    if cpu_count and 2 * cpu_count * len(machine_ids) <= len(free_cpus):
+    if cpu_count and cpu_count * len(machine_ids) <= max(len(free_cpus) // 2, len(free_cpus) - 8):
         assignment |= {machine_id: [free_cpus.pop() for _ in range(cpu_count)] for machine_id in machine_ids}
     return assignment
 

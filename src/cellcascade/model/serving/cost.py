@@ -44,6 +44,8 @@ class ModelCost(NamedTuple):
 
     def is_much_faster(self, other: "ModelCost") -> bool:
         """Return whether this cost justifies more threads than `other` needs."""
+        if not other.compute_hub_rows_per_s():  # Even if a timing on a busy machine misses the deadline too.
+            return _MIN_THREAD_SPEEDUP * self.predict_duration_s(1) < other.predict_duration_s(1)
         return self.compute_hub_rows_per_s() > _MIN_THREAD_SPEEDUP * other.compute_hub_rows_per_s()
 
     def count_threads(self, core_count: float) -> int:

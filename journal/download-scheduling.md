@@ -19,6 +19,7 @@ whose control process is *saturated*, or that loses packets. A tower serves its 
 | Loses 30% of its packets | 75 to 106 | 40 to 111 | 20 to 42 | 20 to 47 |
 
 A call's duration does not show which machine is slow, because it includes the wait behind the others: 2.7 s against 0.6 to 2.5 s. The time since the previous chunk ended does.
+On daemons, 16 towers with one machine at 5% of a core needed 56 s with round robin and 27 s with the chosen rule, in one run each, and had 99.65 and 100% on time.
 When all three machines stall, nothing is gained or lost (26 s). The remaining cost is the first chunk from the slow machine, and each later trial of it.
 
 ## The access link's credit

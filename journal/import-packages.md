@@ -49,7 +49,9 @@ One package per model, instead of one per tensor, also saves a round trip for ea
 
 The figures and their commands are in [performance.md](../docs/performance.md#transfers).
 
-- **Towers.** With the same links, a new model takes 130 s and a fine-tune 110 s. The canaries run it after 52 and 38 s, so the 60 s trial is now the largest part.
+- **Towers.** With the same links, a new model takes 130 s and a fine-tune 110 s. The canaries run it after 52 and 39 s, so the 60 s trial is now the largest part.
+  By itself, the package gave 166 s in a prototype with equal rates for all towers. All four runs had late fallbacks, 26 and 13 in the two that were counted, and those two had host stalls of 150 ms.
+  Most hit several towers at one instant, which suggests the host, but they were not traced. The load is 20 decisions a second, because 150 dense models share one machine's memory.
   The scenario first had the 4 s partition of `rollout_storm`. In a run of 170 s that alone takes half of the allowed misses, and the target names no fault, so it was removed.
   With 25 towers, the one canary had too few decisions at 20 a second, and the trial added two more: 172 s.
 - **A 2 GB hub model** in int8 is on the hub's disks after 54 s instead of 225, with random weights (504 MB). Loading and timing it takes 25 s more. In float16 it would have
@@ -70,6 +72,9 @@ The site is 94% busy in that run, so beside the polls and reports of 9,000 tower
 
 The leader uploaded every changed tensor: 2 GB for a learned generation whose patch has 70 MB. It now uploads the patch or the packages, and asks the peer to compute
 the tensors with the code that towers use. It then uploads whatever is still missing, so a failed computation costs only time. The third node does the same after the commit.
+
+For a 40 MB int8 model, each peer receives 1.4 MB instead of 41.7 for a fold, and 9.1 MB instead of 40 for an import. At the default 1,000 Mbps that does not shorten the commit:
+`bench core --hubs 2` took 9.0 to 11.2 s without it and 9.9 to 11.7 s with it, in two alternating runs of two rounds. The gain in time needs a slower link or a larger model, and was not measured.
 
 ## Costs
 

@@ -7,6 +7,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from cellcascade.cli.transfer_report import report_transfer
 from cellcascade.delta.content import build_delta_content
 from cellcascade.delta.records import Delta, DeltaId
 from cellcascade.delta.sample import SampleOrigin
@@ -67,6 +68,21 @@ async def test_an_import_is_rounded_once_and_serves_the_same_logits(core):
     assert [package.base for package in tuned.tower.packages] == [None, manifest.tower.spec]
     repeated = await publish_tower(core, exported)
     assert repeated.tower.spec == manifest.tower.spec and repeated.tower.packages[0] == manifest.tower.packages[0]
+
+
+@run_on_core()
+async def test_publish_says_what_travels_and_what_export_returns(core):
+    await publish_tower(core, MODEL)
+    manifest = await publish_tower(core, tuned := tune_model(MODEL))
+    fields, text = await report_transfer(core.client, manifest.number, dataclasses.replace(build_pair(), tower=tuned))
+    size_bytes, difference_bytes = (package.blob.size_bytes for package in manifest.tower.packages)
+    assert fields["transfer"] == {
+        "tower": {"size_bytes": size_bytes, "difference_bytes": difference_bytes, "is_rounded": True},
+        "hub": {"size_bytes": build_pair().hub.spec.size_bytes, "difference_bytes": None, "is_rounded": False},
+    }
+    tower_line, hub_line = text.splitlines()
+    assert f"or {difference_bytes / 1e6:.2f} MB" in tower_line and "its int8 layers rounded" in tower_line
+    assert hub_line.endswith("`export` will return its weights unchanged.")
 
 
 @pytest.mark.parametrize("is_site_down", [False, True])

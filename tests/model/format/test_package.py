@@ -4,7 +4,9 @@ import numpy as np
 import onnx
 import pytest
 
+from cellcascade.core.release.packing import pack_model
 from cellcascade.errors import InputError
+from cellcascade.lab.workload.lookup_table import add_lookup_table
 from cellcascade.model.format.grid import round_model
 from cellcascade.model.format.package import RECORD_SIZE, decode_record, encode_package
 from cellcascade.model.format.tensors import TENSOR_DTYPES, build_model, collect_blobs, replace_spec, replace_tensors
@@ -131,6 +133,11 @@ def test_a_difference_is_smaller_than_the_grid_which_is_a_quarter_of_the_model()
     assert check_round_trip(model, {}) < 0.86 * model.spec.size_bytes
     assert check_round_trip(rounded, grids) < 0.26 * model.spec.size_bytes
     assert check_round_trip(rounded, grids, base) < 0.13 * model.spec.size_bytes
+
+
+def test_the_lookup_table_of_scenarios_gets_no_package():
+    model = add_lookup_table(create_reduced_model(precision="float32", widths=(4, 4)), 4 * 10**6, True, seed=0)
+    assert pack_model(model, {}, None).packages == {}
 
 
 def test_a_damaged_record_raises_only_input_errors():

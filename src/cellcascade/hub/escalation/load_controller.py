@@ -1,7 +1,7 @@
 """Turns a worker's load into its advice to towers. This module performs no I/O.
 
 As load grows, a worker asks for fewer datagrams, then for no backup copies, and only then limits rows
-(journal/hub-load-control.md). Guests have their own, earlier limit, which keeps them to the time that home towers leave.
+(journal/hub-load-control.md). Guests have an earlier limit, which keeps them to the time that home towers leave.
 """
 
 import math

@@ -65,3 +65,9 @@ imports its models again. The recovery already did that for interrupted imports,
 
 A recovery commits an interrupted import again, which would have been a trial on all towers. The rollout now stays in the release for as long as `interrupted_import` names it, and `promote`
 is a command on the models, so the release with the newest promotion is the one from which the core continues.
+
+## A promotion that was confirmed too early
+
+Seed 73331 lost a confirmed second wave in a recovery. `promote` had used the confirmation of `publish`, which waits until a quorum stores the generation. For a held
+import that is already true, so the command returned before any hub had its release. The recovery tests had passed because their hubs were faster than the next
+fault. `promote` now waits for its release first.

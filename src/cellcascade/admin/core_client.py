@@ -173,6 +173,7 @@ class CoreClient:
         timeout_s = DEFAULT_TIMEOUT_S / 2 if rollout.is_shadow else CALL_TIMEOUT_S  # The site reads a shadow's models.
         while not (generation := (await self.call_leader(messages.PROMOTE, request, timeout_s)).generation):
             on_wait()
+        await self._confirm_command(Confirmation(request.request_id))  # The hubs store a held import already.
         return await self._confirm_command(Confirmation(request.request_id, awaits_import=True)) or generation
 
     async def end_shadow_run(self) -> None:

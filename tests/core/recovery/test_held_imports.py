@@ -1,6 +1,7 @@
 """A recovery keeps a hold, its promotions and a shadow run."""
 
 import asyncio
+import itertools
 from unittest import mock
 
 import pytest
@@ -13,7 +14,7 @@ from cellcascade.generation.operator_messages import RolloutPlan
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from tests.core.recovery.support import copy_disks, restore_disks
-from tests.core.support import build_pair, wait_until
+from tests.core.support import CORE_IDS, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
 HELD_IN_WEST = RolloutPlan("region=west", is_held=True)
@@ -121,3 +122,18 @@ async def test_ended_shadow_run_does_not_return(core):
     restore_disks(core, disks)
     await core.get_leader_id()
     assert (await core.get_release()).get_shadow() is None
+
+
+@pytest.mark.parametrize("selector", ["region=east", ""])
+@run_on_regions
+async def test_promotion_is_confirmed_only_once_the_hubs_store_it(core, selector):
+    await core.client.publish_models(build_pair(1), plan=HELD_IN_WEST)
+    await wait_for_hold(core)
+    core.network.blocked_pairs.update(itertools.product(CORE_IDS, core.network.fleet.machines_by_id))
+
+    promotion = asyncio.create_task(core.client.promote_import(selector))
+    await asyncio.sleep(1)
+    assert len(list_import_towers(core)) > 2 and not promotion.done()
+
+    core.network.blocked_pairs.clear()
+    assert await promotion == 2

@@ -89,6 +89,9 @@ One sequential connection rose from 1,260 to 1,860 requests/s, four from 1,360 t
 
 ### What is left
 
+With learning, three alternating runs of `bench tower` took 0.96, 0.92 and 0.98 core before, and 0.34, 0.32 and 0.32 after, with 0.7% steal time. Fallbacks fell from 89, 10 and 1,045 to none,
+and the median latency rose from 1.7-4.2 ms to 4.5.
+
 The interpreter has 77% of the samples, and the kernel 10%. Reading and decoding take about 42 µs for each request, the decision 27, and the response 37, all with cold caches. No function has 4%.
 
 | Not built | Estimate from the profile |

@@ -206,7 +206,8 @@ Timers around every task step and collection showed what else delays a row by mo
 | Starting a training job, the disk queue, key exchanges | 20 | 1.1 to 3 ms | None |
 | The input monitor; the garbage collector | 9; 4 | 0.9; 0.5 ms | None |
 
-The floor is the interval, the client's 2 ms, half a millisecond of timer rounding and a step of 0.4 ms: 6.9 ms. So the target holds only on a host that never stalls.
+The floor is the interval, the client's 2 ms, half a millisecond of timer rounding and a step of 0.4 ms: 6.9 ms. Three alternating runs gave 9.9, 9.7 and 9.5 ms at 0.14 to 0.15 core before,
+and 7.3, 7.1 and 7.6 ms at 0.17 to 0.19 after. A poll every 3.5 ms might close the rest, but would cost every tower CPU time for a third of a millisecond.
 
 ### The towers of `mixed_backhaul`
 

@@ -175,6 +175,7 @@ def publish_models(
     from cellcascade.generation.provenance import MAX_LABEL_LENGTH, SCHEMA_PART
     from cellcascade.generation.schema_fetch import compute_schema_hash
     from cellcascade.model import publication
+    from cellcascade.model.format.row_encoding import get_coarse_encoding
     from cellcascade.model.format.rows_csv import RowsFile
     from cellcascade.model.format.schema_file import read_schema_file
     from cellcascade.model.spec import ModelPair
@@ -263,7 +264,7 @@ def publish_models(
     thresholds = {gate.decision_type.label: round(gate.threshold, 4) for gate in pair.gates}
     counts = {"tower": pair.tower.spec.parameter_count, "hub": pair.hub.spec.parameter_count}
     bit_count = max((gate.row_encoding.bit_count for gate in pair.gates if gate.row_encoding), default=32)
-    coarse_shares = coarse.changed_action_shares if (coarse := pair.gates[0].coarse_encoding) else ()
+    coarse_shares = coarse.changed_action_shares if (coarse := get_coarse_encoding(pair.gates)) else ()
     coarse_text = f"; coarser levels change {', '.join(f'{share:.1%}' for share in coarse_shares)} of the actions"
     result = {"generation": generation, "thresholds": thresholds, "trainable_parameters": counts}
     trial_text = "" if skip_canary or not current else f"\n{describe_next_step(plan)}"

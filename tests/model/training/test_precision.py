@@ -2,6 +2,7 @@ import dataclasses
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from cellcascade.model.format.row_encoding import RowCodec
 from cellcascade.model.format.rows import select_rows
@@ -85,3 +86,50 @@ def test_level_that_is_hardly_better_than_a_fallback_is_left_out():
     pair, rows = create_wide_pair(np.repeat([0.2, 0], [95, 1]))
     (gate,) = fit_row_encodings(pair, rows)
     assert 0 < len(gate.coarse_encoding.thresholds) < 5
+
+
+def create_two_type_pair(tower_weights, hub_weights):
+    """The weights are by column and decision type. Column 99 is an integer in the interference rows."""
+    heads, models = [Head(item, 2) for item in DecisionType], []
+    for weights in (tower_weights, hub_weights):
+        arrays = {"layer0.weight": np.float32(np.kron(weights, [0, 1])), "layer0.bias": np.zeros(4, np.float32)}
+        models.append(build_model("mlp", 100, heads, arrays, []))
+    features = np.random.default_rng(0).standard_normal((8000, 100), np.float32)
+    features[1::2, 99] = np.rint(3 * features[1::2, 99])
+    rows = LabelledRows(np.resize(np.uint8([0, 1]), 8000), features, np.zeros(8000, np.uint8))
+    return ModelPair(*models, tuple(Gate(item, 0.2, 1.0, 1.0) for item in DecisionType)), rows
+
+
+def test_no_level_applies_to_a_decision_type_on_which_it_was_not_measured():
+    hub_weights = np.zeros((100, 2))
+    hub_weights[:10, 0] = hub_weights[50:60, 1] = 1
+    pair, rows = create_two_type_pair(hub_weights * (np.arange(100) % 10 < 5)[:, np.newaxis], hub_weights)
+    gates, handoff_rows = fit_row_encodings(pair, rows), select_rows(rows, rows.decision_types == 0)
+    assert gates[0].coarse_encoding
+
+    for previous in (None, gates[0].coarse_encoding):
+        previous_gates = tuple(replace(gate, coarse_encoding=previous) for gate in gates)
+        refitted = fit_row_encodings(dataclasses.replace(pair, gates=previous_gates), handoff_rows)
+        assert [gate.coarse_encoding for gate in refitted] == [previous, previous]
+
+    previous_gates = gates[0], replace(gates[1], coarse_encoding=None)  # As after a publish of one decision type.
+    assert (
+        len(RowCodec(fit_row_encodings(dataclasses.replace(pair, gates=previous_gates), handoff_rows), 100).levels) == 1
+    )
+
+
+def test_each_level_beats_the_fallback_of_each_decision_type():
+    tower_weights, hub_weights = np.zeros((2, 100, 2))
+    tower_weights[:2, 0] = hub_weights[:10, 0] = 1
+    tower_weights[50:90, 1] = hub_weights[50:90, 1] = 0.5
+    tower_weights[88:90, 1] = 0.4
+    pair, rows = create_two_type_pair(tower_weights, hub_weights)
+    levels = RowCodec(fit_row_encodings(pair, rows), 100).levels
+    rows = select_rows(rows, rows.decision_types == 1)
+
+    def count_changed_actions(weights, features):
+        return ((features @ weights[:, 1] > 0) != (rows.features @ hub_weights[:, 1] > 0)).sum()
+
+    coarsest_features = levels[-1].round_features(rows.decision_types, rows.features)
+    assert len(levels) > 1
+    assert count_changed_actions(hub_weights, coarsest_features) < count_changed_actions(tower_weights, rows.features)

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.answer_encoding import decode_answers, encode_answers
-from cellcascade.model.spec import Floats, Gate, RowEncoding
+from cellcascade.model.spec import CoarseEncoding, Floats, Gate, RowEncoding
 
 MAX_BODY_ROWS = 255
 PRIORITY_PER_BIT, EXACT_PRIORITY = 8, 255
@@ -41,8 +41,7 @@ class RowCodec:
         encodings = {gate.decision_type: gate.row_encoding for gate in gates if gate.row_encoding}
         self.has_compact_encoding = bool(encodings)
         self.bit_count = max((encoding.bit_count for encoding in encodings.values()), default=8)
-        coarse = {gate.coarse_encoding if gate.row_encoding else None for gate in gates}
-        coarse_encoding = coarse.pop() if len(coarse) == 1 else None
+        coarse_encoding = get_coarse_encoding(gates)
         bit_counts = np.full(feature_count, self.bit_count, np.int32)
         if coarse_encoding and level:
             if len(coarse_encoding.priorities) != feature_count:
@@ -193,6 +192,12 @@ class RowCodec:
         offsets = self._bit_offsets
         codes: NDArray[np.int32] = words.take(offsets >> 3, axis=1) << (offsets & 7) >> (32 - self._bit_counts)
         return codes.astype(np.int16)
+
+
+def get_coarse_encoding(gates: Sequence[Gate]) -> CoarseEncoding | None:
+    """Return the levels of a generation, which apply only if all its `gates` have the same ones."""
+    encodings = {gate.coarse_encoding if gate.row_encoding else None for gate in gates}
+    return encodings.pop() if len(encodings) == 1 else None
 
 
 def compute_bit_counts(priorities: NDArray[np.uint8], threshold: int, max_bit_count: int) -> NDArray[np.int32]:

@@ -13,11 +13,12 @@ from cellcascade.model.format.row_encoding import (
     RowCodec,
     compute_bit_counts,
     fit_row_encoding,
+    get_coarse_encoding,
 )
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.runtime import Runtime, compute_all_logits, load_runtime
-from cellcascade.model.spec import CoarseEncoding, Floats, Gate, LabelledRows, ModelPair
+from cellcascade.model.spec import CoarseEncoding, DecisionType, Floats, Gate, LabelledRows, ModelPair
 
 MAX_LOSS_INCREASE = 0.005
 MAX_CHANGED_ACTION_SHARE = 0.02
@@ -71,7 +72,15 @@ class ReferenceAnswers:
         """
         if not self.rows:
             return PrecisionLoss(np.nan, np.nan)
-        reduced, total = self._compute_probabilities(logits, self.rows), np.zeros(2)
+        return self.average_losses(self.compare_by_type(logits, codec))
+
+    def average_losses(self, losses: dict[DecisionType, PrecisionLoss]) -> PrecisionLoss:
+        shares = [(self.rows.decision_types == decision_type).mean() for decision_type in losses]
+        return PrecisionLoss(*np.dot(shares, list(losses.values())).tolist())
+
+    def compare_by_type(self, logits: Floats, codec: RowCodec | None = None) -> dict[DecisionType, PrecisionLoss]:
+        """Like `compare_logits`, for each decision type that has rows."""
+        reduced, losses = self._compute_probabilities(logits, self.rows), {}
         if codec:
             reduced = codec.round_answers(reduced, self._pair.hub.spec.list_class_counts(self.rows.decision_types))
         for head in self._pair.hub.spec.heads:
@@ -79,8 +88,8 @@ class ReferenceAnswers:
                 costs = self._pair.schema.get_output(head.decision_type.label).action_costs or -np.eye(head.class_count)
                 index = mask, slice(head.class_count)
                 loss = estimate_precision_loss(self._probabilities[index], reduced[index], np.array(costs))
-                total += mask.mean() * np.array(loss)
-        return PrecisionLoss(*total.tolist())
+                losses[head.decision_type] = loss
+        return losses
 
     def measure_sensitivities(self, runtime: Runtime, other_features: Floats) -> NDArray[np.float64]:
         """Return for each column the mean squared change of the answers if it has the value of `other_features`."""
@@ -155,7 +164,7 @@ def fit_row_encodings(pair: ModelPair, rows: LabelledRows) -> tuple[Gate, ...]:
             for gate in pair.gates
         )
 
-    runtime, previous = load_runtime(pair.hub, for_hub=True), pair.gates[0].coarse_encoding
+    runtime, previous = load_runtime(pair.hub, for_hub=True), get_coarse_encoding(pair.gates)
     rows = select_rows(rows, np.isin(rows.decision_types, [gate.decision_type for gate in features]))
     reference = ReferenceAnswers(pair, rows, runtime, for_hub=True)
     for bit_count in _BIT_COUNTS:
@@ -182,6 +191,7 @@ def _fit_coarse_encoding(
 
     Each doubling of a column's effect gets it one more bit, which minimizes the squared error of the answers.
     That takes many calls of the hub model, so the `previous` encoding stays while its coarsest level passes.
+    The levels apply to all decision types, so new ones need rows of each.
     """
     types, features = reference.rows.decision_types, reference.rows.features
     compact = RowCodec(pair.gates, column_count := features.shape[1])
@@ -195,18 +205,27 @@ def _fit_coarse_encoding(
         encoding = CoarseEncoding(priorities.tobytes(), (threshold,), ())
         return RowCodec(_attach_coarse_encoding(pair.gates, encoding), column_count, level=1)
 
-    fallback_loss = np.array(reference.compare_logits(compute_all_logits(pair.tower, features)))
+    fallback_losses = reference.compare_by_type(compute_all_logits(pair.tower, features))
+    max_loss = _MAX_FALLBACK_LOSS_SHARE * np.array(reference.average_losses(fallback_losses))
 
     def measure_changed_share(codec: RowCodec) -> float | None:
         """Return None for a level that loses too much."""
-        loss = reference.compare_logits(runtime.compute_logits(codec.round_features(types, features)), codec)
-        is_useful = loss.limit_ratio <= 1 or np.less(loss, _MAX_FALLBACK_LOSS_SHARE * fallback_loss).all()
+        losses = reference.compare_by_type(runtime.compute_logits(codec.round_features(types, features)), codec)
+        loss = reference.average_losses(losses)
+        comparisons = [(loss, max_loss), *zip(losses.values(), fallback_losses.values(), strict=True)]
+        is_useful = all(item.limit_ratio <= 1 or np.less(item, limit).all() for item, limit in comparisons)
         return round(loss.changed_action_share, 4) if is_useful else None
 
-    if previous and [item == EXACT_PRIORITY for item in previous.priorities] == is_integer.tolist():
-        coarsest = create_codec(np.frombuffer(previous.priorities, np.uint8), previous.thresholds[-1])
-        if measure_changed_share(coarsest) is not None:
+    unmeasured = [gate.row_encoding for gate in pair.gates if gate.decision_type not in fallback_losses]
+    # More bits in another gate would widen the range of an unmeasured grid, and with it each coarse step.
+    if previous and all(item and item.bit_count == compact.bit_count for item in unmeasured):
+        priorities = np.frombuffer(previous.priorities, np.uint8)
+        is_exact = priorities == EXACT_PRIORITY
+        has_same_integers = np.array_equal(is_exact & is_integer if unmeasured else is_exact, is_integer)
+        if has_same_integers and measure_changed_share(create_codec(priorities, previous.thresholds[-1])) is not None:
             return previous
+    if unmeasured:
+        return None
     uniform = create_codec(np.where(is_integer, EXACT_PRIORITY, 3 * PRIORITY_PER_BIT).astype(np.uint8), 0)
     sensitivities = reference.measure_sensitivities(runtime, uniform.round_features(types, features))
     relative_bits = np.log2(np.maximum(sensitivities / (sensitivities.max() or 1), 2.0**-32)) / 2

@@ -15,6 +15,7 @@ from cellcascade.generation.model_store import has_model
 from cellcascade.link.rpc import RejectedError
 from cellcascade.model.format.tensors import compute_spec_ref, replace_tensors
 from cellcascade.model.serving.runtime import compute_all_logits
+from cellcascade.model.training.distillation import attach_fallback_models
 from cellcascade.storage.blob_store import BlobStore
 from tests.core.support import CORE_IDS, build_pair, build_rows, wait_until
 from tests.core.virtual_core import run_on_core
@@ -124,3 +125,14 @@ async def test_an_import_whose_rounded_copy_does_not_fit_is_refused(core):
     disk.get_free_bytes = lambda: capacity_bytes - sum(map(len, disk.files.values()))
     with pytest.raises(RejectedError, match="cannot store the blobs: No space left"):
         await publish_tower(core, MODEL)
+
+
+@run_on_core()
+async def test_a_rounded_import_keeps_its_fallback_model_when_it_is_published_again(core):
+    pair = attach_fallback_models(dataclasses.replace(build_pair(), tower=MODEL), build_rows(200, 0))
+    pair = dataclasses.replace(pair, hub=create_reduced_model(precision="float32", widths=(4, 8)))
+    first = await core.client.publish_models(pair, skip_validation=True, skip_canary=True)
+    second = await core.client.publish_models(await core.client.fetch_models(), skip_validation=True, skip_canary=True)
+    manifests = core.get_snapshot().manifests
+    assert manifests[first].tower.spec != compute_spec_ref(MODEL.spec) and manifests[first].gates[0].fallback
+    assert manifests[second].content_hash == manifests[first].content_hash

@@ -45,6 +45,7 @@ from cellcascade.model.onnx.weight_grids import find_weight_grids
 from cellcascade.model.schema import Schema
 from cellcascade.model.spec import Gate, Model, ModelPair
 from cellcascade.model.training.action_costs import check_action_costs
+from cellcascade.model.training.distillation import replace_teacher
 from cellcascade.model.training.operating_point import inherit_class_weights
 from cellcascade.model.training.pair import check_model_pair
 from cellcascade.node.context import NodeContext
@@ -292,7 +293,7 @@ class Importer:
         self._action_changes = {request.request_id: changes}
         tower = await self._pack_model(base, pair.tower, request.request_id, for_hub=False)
         hub = await self._pack_model(base, pair.hub, request.request_id, for_hub=True)
-        pair = ModelPair(tower.model, hub.model, gates)
+        pair = ModelPair(tower.model, hub.model, tuple(replace_teacher(gate, tower.model) for gate in gates))
         request = replace(
             request, tower_spec=compute_spec_ref(pair.tower.spec), hub_spec=compute_spec_ref(pair.hub.spec)
         )

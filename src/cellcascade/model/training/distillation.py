@@ -49,6 +49,16 @@ def attach_fallback_models(pair: ModelPair, rows: LabelledRows) -> ModelPair:
     return dataclasses.replace(pair, gates=tuple(gates))
 
 
+def replace_teacher(gate: Gate, tower: Model) -> Gate:
+    """Assign the fallback model of `gate` to `tower`, which must serve the same answers as its teacher."""
+    if not gate.fallback:
+        return gate
+    head = msgspec.msgpack.decode(gate.fallback, type=FallbackHead)
+    return replace(
+        gate, fallback=msgspec.msgpack.encode(replace(head, teacher_hash=_compute_teacher_hash(tower, gate)))
+    )
+
+
 def _compute_teacher_hash(tower: Model, gate: Gate) -> bytes:
     spec = set_litert_marker(tower, is_set=False).spec  # `publish` selects the runtime after the distillation.
     fields = [tensor.blob for tensor in spec.tensors], spec.graph, spec.heads, gate.tower_temperature

@@ -149,3 +149,16 @@ async def test_gates_have_no_deferral_rule_while_a_node_would_ignore_it(core, mo
     (full_gate,), (plain_gate,) = (core.get_snapshot().manifests[number].gates for number in (2, 3))
     assert full_gate.deferral == build_cost_pair(1).gates[0].deferral
     assert (plain_gate.deferral, plain_gate.scorer, plain_gate.threshold) == (None, b"", 0.0625)
+
+
+@run_on_core()
+async def test_a_site_of_the_earlier_release_gets_the_threshold_that_applies_without_the_rule(core, monkeypatch):
+    """Such a site drops the rule when it decodes the request, and keeps the threshold and the scorer."""
+    monkeypatch.setattr("cellcascade.core.operator_service.FLEET_FORMAT", 1)
+    pair, rule = build_pair(1), DeferralRule((), bytes(2 * 4 * 5), plain_threshold=0.0625)
+    gates = (replace(pair.gates[0], threshold=0.9, scorer=bytes(4 * 5), deferral=rule),)
+
+    number = await core.client.publish_models(dataclasses.replace(pair, gates=gates), skip_canary=True)
+
+    (gate,) = core.get_snapshot().manifests[number].gates
+    assert (gate.deferral, gate.scorer, gate.threshold) == (None, b"", 0.0625)

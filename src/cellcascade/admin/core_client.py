@@ -9,6 +9,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from cellcascade.admin.archive_client import ArchiveClient
 from cellcascade.admin.revocation_statement import AuthorityTransport
 from cellcascade.config.fleet import Fleet
@@ -238,6 +240,7 @@ class CoreClient:
         probe_counts = Counter[str]()
 
         async def advance_import(site_id: str) -> int | None:
+            nonlocal request
             probe_timeout_s = PROBE_TIMEOUTS_S[min(probe_counts[site_id], len(PROBE_TIMEOUTS_S) - 1)]
             try:
                 status = await self.transport.call_method(site_id, messages.GET_STATUS, Empty(), probe_timeout_s)
@@ -246,6 +249,8 @@ class CoreClient:
                 raise
             if plan and status.release and status.release.fleet_format < FLEET_FORMAT:
                 raise InputError(messages.UPGRADE_INCOMPLETE)  # A core of release 0.4.3 would ignore `plan`.
+            if status.site_format < FLEET_FORMAT:  # It would drop a gate's rule, but keep the rule's threshold.
+                request = replace(request, gates=tuple(gate.remove_deferral() for gate in request.gates))
             response = await self.transport.call_method(site_id, messages.PUBLISH, request, timeout_s)
             remaining_bytes = sum(ref.size_bytes for ref in response.missing)
             has_specs = not set(spec_refs) & set(response.missing)  # Until then, the core cannot list the tensors.

@@ -25,7 +25,7 @@ from cellcascade.generation import commands
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
 from cellcascade.generation.history import OPERATOR_ROLLBACK_PREFIX
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import FLEET_FORMAT, Manifest
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Empty, Peer, RetryLaterError, Router
 from cellcascade.node.context import NodeContext
@@ -87,6 +87,7 @@ class OperatorService:
             state.validation_rows,
             refused_imports=state.refused_imports,
             rollout=describe_rollout(state, self._context.fleet),
+            site_format=FLEET_FORMAT,
         )
 
     async def _read_as_leader(self) -> Snapshot:

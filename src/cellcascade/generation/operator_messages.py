@@ -37,6 +37,8 @@ class CoreStatus(msgspec.Struct, frozen=True):
     refused_imports: tuple[RefusedImport, ...] = ()
     """Newest first."""
     rollout: RolloutProgress | None = None
+    site_format: int = 1
+    """The FLEET_FORMAT of the site that answers."""
 
 
 class GenerationQuery(msgspec.Struct, frozen=True):

@@ -236,6 +236,7 @@ def publish_models(
             progress.console.print(f"Generation {number} is committed, and an interrupt no longer undoes it.")
 
         action_changes: list[ActionChanges] = []
+        previous = released.manifest
         generation = call_core(
             fleet,
             credentials,
@@ -255,7 +256,7 @@ def publish_models(
             ),
         )
         transfer_fields, transfer_text = call_core(
-            fleet, credentials, lambda client: report_transfer(client, generation, pair)
+            fleet, credentials, lambda client: report_transfer(client, generation, pair, previous)
         )
         outcome = (
             None if shadow else call_core(fleet, credentials, lambda client: explain_ended_import(client, generation))

@@ -73,17 +73,19 @@ async def test_an_import_is_rounded_once_and_serves_the_same_logits(core):
 
 @run_on_core()
 async def test_publish_says_what_travels_and_what_export_returns(core):
-    await publish_tower(core, MODEL)
+    previous = await publish_tower(core, MODEL)
     manifest = await publish_tower(core, tuned := tune_model(MODEL))
-    fields, text = await report_transfer(core.client, manifest.number, dataclasses.replace(build_pair(), tower=tuned))
+    fields, text = await report_transfer(
+        core.client, manifest.number, dataclasses.replace(build_pair(), tower=tuned), previous
+    )
     size_bytes, difference_bytes = (package.blob.size_bytes for package in manifest.tower.packages)
     assert fields["transfer"] == {
         "tower": {"size_bytes": size_bytes, "difference_bytes": difference_bytes, "is_rounded": True},
-        "hub": {"size_bytes": build_pair().hub.spec.size_bytes, "difference_bytes": None, "is_rounded": False},
+        "hub": {"size_bytes": 0, "difference_bytes": None, "is_rounded": False},
     }
     tower_line, hub_line = text.splitlines()
     assert f"or {difference_bytes / 1e6:.2f} MB" in tower_line and "its int8 layers rounded" in tower_line
-    assert hub_line.endswith("`export` will return its weights unchanged.")
+    assert hub_line == "Sites already hold the hub model. `export` will return its weights unchanged."
 
 
 @pytest.mark.parametrize("is_site_down", [False, True])

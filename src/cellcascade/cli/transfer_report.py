@@ -11,7 +11,7 @@ from cellcascade.model.spec import ModelPair
 async def report_transfer(
     client: CoreClient, number: int, pair: ModelPair, previous: Manifest | None
 ) -> tuple[dict[str, object], str]:
-    """Return the JSON fields and the lines for the import `number`, which was published as `pair` to replace `previous`."""
+    """Return the JSON fields and the lines for the import `number`, published as `pair` to replace `previous`."""
     try:
         [info] = (await client.call_leader(LIST_GENERATIONS, GenerationQuery(number, 1))).generations
     except (CallError, ValueError):  # The import is confirmed, so the command must not fail.

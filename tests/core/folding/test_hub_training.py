@@ -11,7 +11,7 @@ from cellcascade.delta.codec import encode_update, scale_update
 from cellcascade.delta.patch import apply_patch
 from cellcascade.lab.workload import dense_model
 from cellcascade.model import batch_process
-from cellcascade.model.format.tensors import get_trainable_vector, replace_spec
+from cellcascade.model.format.tensors import get_trainable_vector, replace_spec, replace_tensors
 from cellcascade.model.serving.runtime import compute_all_logits, load_runtime
 from cellcascade.model.training.evaluation import evaluate_pair
 from tests.model.synthetic import draw_rows, get_trained_pair
@@ -90,3 +90,17 @@ def test_batch_process_quantizes_each_model_once(monkeypatch, dense_pair):
 def test_scaled_patch_equals_the_patch_of_the_scaled_update(step):
     update = np.random.default_rng(0).standard_normal(1000, np.float32)
     assert scale_update(encode_update(update), step) == encode_update(update * np.float32(step))
+
+
+def test_large_model_whose_layers_are_damped_learns_faster_with_raised_rates(monkeypatch, dense_pair):
+    """The normalization undoes large input weights, so their gradients are small."""
+    hub = replace_tensors(dense_pair.hub, {"input.weight": 30 * dense_pair.hub.tensors["input.weight"]})
+    pair, settings = dataclasses.replace(dense_pair, hub=hub), LearningSettings(max_hub_training_s=50)
+    plain, _ = train_with_clock(monkeypatch, pair, settings)
+    monkeypatch.setattr(hub_training, "_MIN_LARGE_WEIGHT_COUNT", 0)
+    raised, _ = train_with_clock(monkeypatch, pair, settings)
+    changes = [
+        np.linalg.norm(item.hub.tensors["input.weight"] - hub.tensors["input.weight"]) for item in (raised, plain)
+    ]
+    assert changes[0] > 10 * changes[1]
+    assert measure_drifted_loss(raised) < measure_drifted_loss(plain) < measure_drifted_loss(pair)

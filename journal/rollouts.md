@@ -71,3 +71,9 @@ is a command on the models, so the release with the newest promotion is the one 
 Seed 73331 lost a confirmed second wave in a recovery. `promote` had used the confirmation of `publish`, which waits until a quorum stores the generation. For a held
 import that is already true, so the command returned before any hub had its release. The recovery tests had passed because their hubs were faster than the next
 fault. `promote` now waits for its release first.
+
+## Seeds that reach a stated limit
+
+With `--rollouts`, seeds 2048 and 73451 at `427eeca2` leave an acknowledged delta unfolded on its tower. In both, the core has no archive, the only hub is destroyed five or six times, and the
+extra operator makes more than eight imports and rollbacks before the delta's fold. The weights of its lineage then exist nowhere. `docs/guarantees.md` had
+blamed only an absent tower for that. The checker does not excuse it. Two fixes remain to be tried: an archive by default, or keeping a lineage while a tower reports a delta of it.

@@ -15,6 +15,7 @@ from cellcascade.errors import InputError
 if TYPE_CHECKING:
     from cellcascade.admin.plan import HubPlan, RolePlan
 
+_GPU_NOTE = "The hub model needs a GPU. Its figures are computed, and have never been measured on one."
 _MODEL_HELP = "A model to measure instead of using [capacity], given as for `publish`."
 
 
@@ -49,6 +50,7 @@ def show_plan(
         plan = plan_fleet(settings)
         hardware_text = f"Tower model: {plan.tower}\nHub model: {plan.worker}\n--tower and --hub measure your models."
     lines = [
+        *([_GPU_NOTE] if plan.worker.device == "gpu" else []),
         f"For a {plan.capacity.tower_model_mb:.4g} MB tower model and a {plan.capacity.hub_model_mb:.5g} MB hub model, "
         "with every tower at its peak rate:\n",
         format_table(list(map(_describe_hub, plan.hubs))),

@@ -12,7 +12,7 @@ _MAX_LOSS_RUN = 3
 _LOSS_SAMPLE_COUNT, _WINDOW_SAMPLE_COUNT = 2000, 100
 _CONGESTION_LOSS = 0.2
 """A window that loses this much more than the link's random loss indicates a policer. Half as much confirms one."""
-_MAX_LIGHT_LOSS = 0.07
+_MIN_LOST_COUNT, _MAX_LIGHT_LOSS = 0.1, 0.07
 _POLICED_RATE_GROWTH = 1.02
 _MAX_WINDOW_S = 100.0
 """A policed rate expires if it has not been tested for this long."""
@@ -47,14 +47,15 @@ class LossMonitor:
         return self.lost_count / self.exchange_count
 
     def is_lossless(self) -> bool:
-        return self.lost_count < 0.1 and self.exchange_count > _WINDOW_SAMPLE_COUNT
+        return self.lost_count < _MIN_LOST_COUNT and self.exchange_count > _WINDOW_SAMPLE_COUNT
 
     def has_random_loss(self) -> bool:
         return self.lost_count > 1 and self.policed_bytes_per_s == math.inf
 
     def has_light_loss(self) -> bool:
         """Return whether the link has random loss that is too light to come from a policer that is still undetected."""
-        return 1 < self.lost_count < _MAX_LIGHT_LOSS * self.exchange_count and self.policed_bytes_per_s == math.inf
+        is_light = _MIN_LOST_COUNT <= self.lost_count < _MAX_LIGHT_LOSS * self.exchange_count
+        return is_light and self.policed_bytes_per_s == math.inf
 
     def has_independent_loss(self) -> bool:
         """Return whether the link has light loss, and enough of it has shown that it does not come in bursts."""

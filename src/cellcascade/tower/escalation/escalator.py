@@ -159,7 +159,7 @@ class Escalator:
             link, has_retry_time = self.scheduler.model, self.schedule.slack_s > 2 * self.latency_s
             needs_copies = not (has_retry_time or self.scheduler.losses.is_lossless())
             limit = MAX_COPIED_UTILIZATION if needs_copies else MAX_FIRST_UTILIZATION
-            max_bytes = link.uplink_bytes_per_s * (self.schedule.slack_s / 2 - max(link.uplink_idle_s - now_s, 0))
+            max_bytes = link.uplink_bytes_per_s * (self.schedule.slack_s / 4 - max(link.uplink_idle_s - now_s, 0))
             for packer in packers[1:-1]:
                 wire_rates = packer.compute_wire_rates(rows_per_s, self.schedule.send_interval_s)
                 is_sustainable = self._utilization.compute_duration_s(*wire_rates) <= limit

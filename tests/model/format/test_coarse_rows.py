@@ -80,16 +80,12 @@ def test_levels_need_the_same_encoding_in_all_gates_and_its_width():
         RowCodec(create_gates(PRIORITIES[1:]), FEATURE_COUNT)
 
 
-@pytest.mark.parametrize(("level", "row_bytes"), [(1, 128), (3, 24)])
-def test_short_answers_keep_the_most_probable_class_and_each_failure(level, row_bytes):
+@pytest.mark.parametrize(("level", "row_bytes", "max_error"), [(1, 128, 5e-4), (3, 64, 0.008)])
+def test_short_answers_keep_the_probabilities_and_each_failure(level, row_bytes, max_error):
     probabilities = np.random.default_rng(0).dirichlet([0.05] * 64, 500).astype(np.float32)
-    probabilities[1], probabilities[2], class_counts = np.nan, [0.5, 0, 0.25, 0.25] + [0] * 60, np.full(500, 64)
-    class_counts[2] = 4
+    probabilities[0], probabilities[1], probabilities[2] = np.nan, [0.5, 0, 0.25, 0.25] + [0] * 60, np.eye(64)[5]
     data = encode_answers(probabilities, level)
-    decoded = decode_answers(data, class_counts, 64, level)
-    assert len(data) == 500 * row_bytes and np.isnan(decoded[1]).all()
-    np.testing.assert_allclose(decoded[2], probabilities[2], atol=5e-5)
-    np.testing.assert_allclose(decoded[2:].sum(axis=1), 1, atol=1e-5)
-    np.testing.assert_array_equal(decoded[2:].argmax(axis=1), probabilities[2:].argmax(axis=1))
-    max_errors = np.sort(probabilities[2:])[:, -9] if level == 3 else 0
-    assert (np.abs(decoded - probabilities)[2:].max(axis=1) <= max_errors + 5e-5).all()
+    decoded = decode_answers(data, np.array([64, 4] + [64] * 498), 64, level)
+    assert len(data) == 500 * row_bytes and np.isnan(decoded[0]).all() and not decoded[1, 4:].any()
+    np.testing.assert_allclose(decoded[1:], probabilities[1:], atol=max_error)
+    np.testing.assert_allclose(decoded[1:].sum(axis=1), 1, atol=1e-5)

@@ -133,3 +133,15 @@ def test_each_level_beats_the_fallback_of_each_decision_type():
     coarsest_features = levels[-1].round_features(rows.decision_types, rows.features)
     assert len(levels) > 1
     assert count_changed_actions(hub_weights, coarsest_features) < count_changed_actions(tower_weights, rows.features)
+
+
+def test_levels_are_measured_with_the_form_of_their_answers():
+    """The first two classes are so close that the one-byte answers from level 3 on cannot tell them apart."""
+    arrays = {"layer0.weight": np.zeros((4, 64), np.float32), "layer0.bias": np.float32([5, 5] + [0] * 62)}
+    arrays["layer0.weight"][0, 0] = 0.005
+    model = build_model("mlp", 4, [Head(DecisionType.HANDOFF, 64)], arrays, [])
+    features, zeros = np.random.default_rng(0).standard_normal((1000, 4), np.float32), np.zeros(1000, np.uint8)
+    tower = dataclasses.replace(model, tensors=arrays | {"layer0.bias": np.float32([5.002, 5] + [0] * 62)})
+    pair = ModelPair(tower, model, (Gate(DecisionType.HANDOFF, 0.3, 1.0, 1.0),))
+    (gate,) = fit_row_encodings(pair, LabelledRows(zeros, features, zeros))
+    assert len(gate.coarse_encoding.thresholds) == 2

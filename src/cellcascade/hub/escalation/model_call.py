@@ -3,7 +3,7 @@
 import numpy as np
 
 from cellcascade.hub.escalation.requests import Computation, QueuedRequest
-from cellcascade.model.format.answer_encoding import compute_answer_bytes, encode_answers
+from cellcascade.model.format.answer_encoding import compute_class_bytes, encode_answers
 from cellcascade.model.spec import Floats
 
 
@@ -41,7 +41,7 @@ class ModelCall:
         data, row_bytes, start = probabilities.tobytes(), 4 * probabilities.shape[1], 0
         for computation, row_count in zip(self._computations, self._row_counts, strict=True):
             computation.answer = data[start : (start := start + row_count * row_bytes)]
-        if compute_answer_bytes(probabilities.shape[1], len(self.model.row_codec.levels) - 1) < row_bytes:
+        if compute_class_bytes(probabilities.shape[1], len(self.model.row_codec.levels) - 1) < 4:
             self._shorten_answers(probabilities)
 
     def _shorten_answers(self, probabilities: Floats) -> None:
@@ -49,9 +49,9 @@ class ModelCall:
         data_by_level: dict[int, bytes] = {}
         start = 0
         for computation, row_count, body in zip(self._computations, self._row_counts, self._bodies, strict=True):
-            if (codec := self.model.row_codec.get_body_codec(body)) and (level := codec.level):
+            if (codec := self.model.row_codec.get_body_codec(body)) and (level := codec.level) and len(probabilities):
                 if level not in data_by_level:
                     data_by_level[level] = encode_answers(probabilities, level)
-                row_bytes = compute_answer_bytes(probabilities.shape[1], level)
+                row_bytes = len(data_by_level[level]) // len(probabilities)
                 computation.answer = data_by_level[level][start * row_bytes : (start + row_count) * row_bytes]
             start += row_count

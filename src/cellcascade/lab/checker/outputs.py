@@ -12,6 +12,7 @@ from cellcascade.lab.checker.decisions import Counts, Sample, add_counts
 from cellcascade.lab.checker.history import History
 from cellcascade.lab.report.fields import LogLoss, Quality
 from cellcascade.lab.scenario.expectation import ALL_TOWERS
+from cellcascade.model.format.answer_encoding import compute_answer_step
 from cellcascade.model.format.row_encoding import RowCodec
 from cellcascade.model.serving.fallback import FallbackModel
 from cellcascade.model.serving.gate import ConfidenceGate
@@ -158,7 +159,8 @@ def _recompute_generation(history: History, number: int, samples: list[Sample]) 
             actions != gate.choose_actions(actual, types),
         ]
     )
-    if len(wrong := np.flatnonzero(~(errors <= PROBABILITY_TOLERANCE))):
+    steps = [compute_answer_step(gate.class_count, sample.coarse_level) for sample in samples]
+    if len(wrong := np.flatnonzero(~(errors <= PROBABILITY_TOLERANCE + np.array(steps)))):
         first = samples[wrong[0]]
         message = (
             f"generation {number}: {len(wrong)} of {len(samples)} decisions differ; {first.tower_id} returned action "

@@ -11,6 +11,7 @@ from cellcascade.lab.load.connection import join_records
 from cellcascade.lab.virtual.models import POOL_ROW_COUNT, create_generation, draw_requests
 from cellcascade.lab.virtual.network import VirtualSocket
 from cellcascade.lab.virtual.process import Process
+from cellcascade.model.format.answer_encoding import compute_answer_step
 from cellcascade.model.serving.cost import ModelCost
 from cellcascade.model.serving.hub_answers import EXACT_LEVEL
 from cellcascade.protocol.client import (
@@ -24,8 +25,7 @@ from cellcascade.protocol.client import (
 )
 from cellcascade.protocol.labelling import FALLBACK_AGE_NS
 
-MAX_PROBABILITY_ERROR, MAX_COARSE_ERROR = 1e-5, 5e-5
-"""The second also covers the 16-bit values of a short answer."""
+MAX_PROBABILITY_ERROR = 1e-5
 OUTCOME_DTYPE = np.dtype(
     [
         *[(name, "<i8") for name in ("request_id", "issued_ns", "latency_ns")],
@@ -113,12 +113,13 @@ class VirtualClient:
         is_escalated = records["source"] == Source.ESCALATED.value
         is_reduced = records["flags"] & DecisionFlag.REDUCED_PRECISION.value > 0
         levels = np.where(is_reduced, records["flags"].astype(int) >> COARSE_LEVEL_SHIFT, EXACT_LEVEL)
+        steps = np.array([compute_answer_step(width, level) for level in range(8)])
         indices = records["request_id"] % POOL_ROW_COUNT
         for number in set(records["generation"].tolist()):
             generation = create_generation(number, self._feature_count, self._class_count)
             remote, local = generation.hub_probabilities[levels, indices], generation.tower_probabilities[indices]
             errors = np.abs(records["probabilities"] - np.where(is_escalated[:, None], remote, local)).max(axis=1)
-            is_correct = errors < np.where(levels > 0, MAX_COARSE_ERROR, MAX_PROBABILITY_ERROR)
+            is_correct = errors < MAX_PROBABILITY_ERROR + steps[np.maximum(levels, 0)]
             outcomes["is_wrong"] |= (records["generation"] == number) & ~is_correct
         self._outcomes.append(outcomes)
 

@@ -1,10 +1,9 @@
-"""Encodes the hub's answers to coarse rows with many classes, in one of two forms.
+"""Encodes the hub's answers to coarse rows with many classes.
 
-    dense:   a u16 probability for each class
-    sparse:  the most probable classes, as (class u8, excess u16)
+    levels 1 and 2:  a u16 probability for each class
+    later levels:    a u8 square root of each probability
 
-A class's excess is its probability less that of the first omitted class. What the values leave of 1 is divided evenly
-among the classes of the decision type. So their order is kept, and the result is continuous in the probabilities.
+The highest code marks a failed row. The others stand for the middle of their step, and the decoder normalizes them.
 """
 
 import numpy as np
@@ -12,45 +11,38 @@ from numpy.typing import NDArray
 
 from cellcascade.model.spec import Floats
 
-_SPARSE_CLASS_COUNT, _FIRST_SPARSE_LEVEL = 8, 3
-_ENTRY_DTYPE = np.dtype([("index", "u1"), ("value", "<u2")])
-_SPARSE_BYTES = _SPARSE_CLASS_COUNT * _ENTRY_DTYPE.itemsize
-_SCALE, _FAILED_VALUE = 0xFFFE, 0xFFFF
+_MAX_FLOAT_CLASS_COUNT, _FIRST_BYTE_LEVEL = 8, 3
+_FORMS = {2: ("<u2", 0xFFFF, 1), 1: ("u1", 0xFF, 2)}
+"""By the bytes of a class: the type, the code of a failure, and the power of a code that is the probability."""
 
 
-def compute_answer_bytes(class_count: int, level: int) -> int:
-    """Return the size of an answer at a level of the row encoding. Four bytes for each class are float32 values."""
-    if not level or class_count <= _SPARSE_CLASS_COUNT:
-        return 4 * class_count
-    return 2 * class_count if level < _FIRST_SPARSE_LEVEL else min(2 * class_count, _SPARSE_BYTES)
+def compute_class_bytes(class_count: int, level: int) -> int:
+    """Return the size of each probability at a level of the row encoding. Four bytes are a float32 value."""
+    if not level or class_count <= _MAX_FLOAT_CLASS_COUNT:
+        return 4
+    return 2 if level < _FIRST_BYTE_LEVEL else 1
+
+
+def compute_answer_step(class_count: int, level: int) -> float:
+    """Return how much a probability can change if the model's rounding error moves it to the next code."""
+    form = _FORMS.get(compute_class_bytes(class_count, level))
+    return 2 * form[2] / form[1] if form else 0.0
 
 
 def encode_answers(probabilities: Floats, level: int) -> bytes:
-    """`probabilities` has NaN in the rows on which the model failed. Values are rounded down."""
-    class_count = probabilities.shape[1]
-    if (size_bytes := compute_answer_bytes(class_count, level)) == 4 * class_count:
+    """`probabilities` has NaN in the rows on which the model failed."""
+    if (form := _FORMS.get(compute_class_bytes(probabilities.shape[1], level))) is None:
         return probabilities.tobytes()
-    if size_bytes == 2 * class_count:
-        return np.fmin(probabilities * _SCALE, _FAILED_VALUE).astype("<u2").tobytes()
-    indices = np.argpartition(-probabilities, _SPARSE_CLASS_COUNT)[:, : _SPARSE_CLASS_COUNT + 1]
-    values = np.take_along_axis(probabilities, indices, 1)
-    entries = np.empty((len(values), _SPARSE_CLASS_COUNT), _ENTRY_DTYPE)
-    entries["index"] = indices[:, :-1]
-    entries["value"] = np.fmin((values[:, :-1] - values[:, -1:]) * _SCALE, _FAILED_VALUE)
-    return entries.tobytes()
+    dtype, failure_code, power = form
+    return np.asarray(np.fmin(probabilities ** (1 / power) * (failure_code - 0.5), failure_code), dtype).tobytes()
 
 
 def decode_answers(data: bytes, class_counts: NDArray[np.intp], column_count: int, level: int) -> Floats:
-    """`class_counts` has that of each row's decision type. A failed or malformed row gets NaN."""
-    if (size_bytes := compute_answer_bytes(column_count, level)) == 4 * column_count:
+    """`class_counts` has that of each row's decision type. A failed row gets NaN."""
+    if (form := _FORMS.get(compute_class_bytes(column_count, level))) is None:
         return np.frombuffer(data, np.float32).reshape(-1, column_count)
-    if size_bytes == 2 * column_count:
-        values = np.frombuffer(data, "<u2").reshape(-1, column_count).astype(np.float32)
-    else:
-        entries = np.frombuffer(data, _ENTRY_DTYPE).reshape(-1, _SPARSE_CLASS_COUNT)
-        values = np.zeros((len(entries), 256), np.float32)
-        values[np.arange(len(entries))[:, np.newaxis], entries["index"]] = entries["value"]
-    remainders, counts = _SCALE - values.sum(axis=1, keepdims=True), class_counts[:, np.newaxis]
-    remainders[remainders < 0] = np.nan
-    values = (values[:, :column_count] + remainders / counts) * (np.arange(column_count) < counts)
-    return np.asarray(values / _SCALE, np.float32)
+    dtype, failure_code, power = form
+    codes = np.frombuffer(data, dtype).reshape(-1, column_count)
+    values = np.where(codes == failure_code, np.nan, codes + 0.5) ** power
+    values *= np.arange(column_count) < class_counts[:, np.newaxis]
+    return np.asarray(values / values.sum(axis=1, keepdims=True), np.float32)

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from cellcascade.model.format.answer_encoding import compute_class_bytes
 from cellcascade.model.format.row_encoding import (
     EXACT_PRIORITY,
     PRIORITY_PER_BIT,
@@ -27,6 +28,8 @@ LIMITS_TEXT = f"the limits are {MAX_CHANGED_ACTION_SHARE:.0%} and {MAX_LOSS_INCR
 _BIT_COUNTS = (6, 8, 9, 10, 12, 16)
 COARSE_BIT_SHARES = (6 / 8, 5 / 8, 4 / 8, 3 / 8, 2 / 8)
 """The size of each coarse level, as a share of the compact row."""
+_MANY_CLASS_BIT_SHARES = (1, 6 / 8, 1, 6 / 8, 4 / 8)
+"""The same where the shorter answers of levels 1 and 3 save more than a whole row."""
 MIN_COARSE_EXCHANGE_BYTES = 64
 """With a smaller compact row and answer, headers take most of a full link, and coarse levels would gain little."""
 _MAX_FALLBACK_LOSS_SHARE = 0.5
@@ -195,15 +198,14 @@ def _fit_coarse_encoding(
     """
     types, features = reference.rows.decision_types, reference.rows.features
     compact = RowCodec(pair.gates, column_count := features.shape[1])
-    if not all(gate.row_encoding for gate in pair.gates) or (
-        compact.compact_row_bytes + 4 * max(head.class_count for head in pair.hub.spec.heads)
-        < MIN_COARSE_EXCHANGE_BYTES
-    ):
+    row_bytes, class_count = compact.compact_row_bytes, max(head.class_count for head in pair.hub.spec.heads)
+    if not all(gate.row_encoding for gate in pair.gates) or row_bytes + 4 * class_count < MIN_COARSE_EXCHANGE_BYTES:
         return None
 
-    def create_codec(priorities: NDArray[np.uint8], threshold: int) -> RowCodec:
-        encoding = CoarseEncoding(priorities.tobytes(), (threshold,), ())
-        return RowCodec(_attach_coarse_encoding(pair.gates, encoding), column_count, level=1)
+    def create_codec(priorities: NDArray[np.uint8], *thresholds: int) -> RowCodec:
+        """Return the codec of the last level. Its number decides the form of the answers."""
+        encoding = CoarseEncoding(priorities.tobytes(), thresholds, ())
+        return RowCodec(_attach_coarse_encoding(pair.gates, encoding), column_count, len(thresholds))
 
     fallback_losses = reference.compare_by_type(compute_all_logits(pair.tower, features))
     max_loss = _MAX_FALLBACK_LOSS_SHARE * np.array(reference.average_losses(fallback_losses))
@@ -222,7 +224,7 @@ def _fit_coarse_encoding(
         priorities = np.frombuffer(previous.priorities, np.uint8)
         is_exact = priorities == EXACT_PRIORITY
         has_same_integers = np.array_equal(is_exact & is_integer if unmeasured else is_exact, is_integer)
-        if has_same_integers and measure_changed_share(create_codec(priorities, previous.thresholds[-1])) is not None:
+        if has_same_integers and measure_changed_share(create_codec(priorities, *previous.thresholds)) is not None:
             return previous
     if unmeasured:
         return None
@@ -232,14 +234,17 @@ def _fit_coarse_encoding(
     priorities = np.where(is_integer, EXACT_PRIORITY, PRIORITY_PER_BIT * (relative_bits + 16)).astype(np.uint8)
     candidates = range(-16 * PRIORITY_PER_BIT, 16 * PRIORITY_PER_BIT)
     mean_bits = {item: compute_bit_counts(priorities, item, compact.bit_count).mean() for item in candidates}
-    shares: dict[int, float] = {}
-    for bit_share in COARSE_BIT_SHARES:
+    thresholds: list[int] = []
+    shares: list[float] = []
+    are_answers_larger = compute_class_bytes(class_count, level=1) < 4 and class_count > row_bytes
+    for bit_share in _MANY_CLASS_BIT_SHARES if are_answers_larger else COARSE_BIT_SHARES:
         max_bits = max(bit_share * compact.bit_count, mean_bits[candidates[-1]])
         threshold = next(item for item in candidates if mean_bits[item] <= max_bits)
-        if (share := measure_changed_share(create_codec(priorities, threshold))) is None:
+        if (share := measure_changed_share(create_codec(priorities, *thresholds, threshold))) is None:
             break
-        shares[threshold] = share
-    return CoarseEncoding(priorities.tobytes(), tuple(shares), tuple(shares.values())) if shares else None
+        thresholds.append(threshold)
+        shares.append(share)
+    return CoarseEncoding(priorities.tobytes(), tuple(thresholds), tuple(shares)) if shares else None
 
 
 def _attach_coarse_encoding(gates: tuple[Gate, ...], encoding: CoarseEncoding | None) -> tuple[Gate, ...]:

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
-from cellcascade.model.format.answer_encoding import compute_answer_bytes
+from cellcascade.model.format.answer_encoding import compute_class_bytes
 from cellcascade.model.format.row_encoding import MAX_BODY_ROWS
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.protocol.client import COARSE_LEVEL_SHIFT, DecisionFlag
@@ -37,7 +37,7 @@ class BatchPacker:
         self._is_compact = is_compact and codec.has_compact_encoding
         self._row_bytes: float = codec.compact_row_bytes if self._is_compact else codec.exact_row_bytes
         """A moving average for compact rows, whose size depends on their values."""
-        self._answer_bytes = compute_answer_bytes(model.gate.class_count, level)
+        self._answer_bytes = model.gate.class_count * compute_class_bytes(model.gate.class_count, level)
         self._flags = int(DecisionFlag.REDUCED_PRECISION) | level << COARSE_LEVEL_SHIFT if self._is_compact else 0
         self._has_new_sample = False
         self._expiry_s = 0.0

@@ -9,7 +9,7 @@ import numpy as np
 
 from cellcascade.link.datagram.flow import Exchange
 from cellcascade.link.datagram.schedule import MAX_TICK_S
-from cellcascade.model.format.answer_encoding import compute_answer_bytes, decode_answers
+from cellcascade.model.format.answer_encoding import compute_class_bytes, decode_answers
 from cellcascade.protocol.client import FallbackReason, Source, get_coarse_level
 from cellcascade.protocol.escalation import PROBE_INTERVAL_S
 from cellcascade.telemetry.escalations import EscalationAccount, MissCause
@@ -78,10 +78,8 @@ class Delivery:
             self.expire_rows(batch, now_s)
         model, level, rows, failed_rows = batch.rows[0].model, get_coarse_level(batch.flags), [], []
         gate = model.gate
-        if (
-            len(answer) % (row_bytes := compute_answer_bytes(gate.class_count, level))
-            or len(answer) > batch.answer_bytes
-        ):
+        row_bytes = gate.class_count * compute_class_bytes(gate.class_count, level)
+        if len(answer) % row_bytes or len(answer) > batch.answer_bytes:
             return
         if row_bytes < 4 * gate.class_count:
             counts = [model.class_counts[row.decision_type] for row in batch.rows[: len(answer) // row_bytes]]

@@ -33,13 +33,18 @@ Measuring the effects takes up to 4,096 rows of the hub model, about 45 CPU-seco
 | Answer | Bytes | Changed actions | Log loss |
 | --- | --- | --- | --- |
 | 16 bits for each class (levels 1 and 2) | 128 | 0 | 2.176 |
-| The top 8, with an even remainder (later levels) | 24 | 0.05% | 2.235 |
+| 8 bits of each square root (later levels) | 64 | About 1% | 2.176 |
+| The top 8, with an even remainder | 24 | 0.05% | 2.235 |
 | The top 24 | 72 | 0 | 2.216 |
 | The top 8, with the remainder shaped by the tower's answer | 26 | 1.7% | 2.213 |
 
 The first version had only the top 8, on the guess that the tail does not matter. It does not for the action, but it was half of the hub's gain in log loss.
-One byte for each class was not built. Its steps exceed the checker's tolerance, and the last bit of a model's output, which depends on the batch, can move a value across one.
-For that reason the sparse form also subtracts the first omitted probability, so that two classes that swap ranks change nothing.
+The second kept it for the later levels, and by mistake validated them with the answers of level 1. With their own answers they failed, so the form was deleted.
+It is in commit `1ca2360c`, and would suit a model with hundreds of classes and peaked answers.
+
+The byte form had been avoided because the last bit of a model's output, which depends on the batch, can move a value to the next code. The checker allows such rows two steps.
+
+Where the answers are the larger part, shorter features gained few bytes and changed 10% of the actions on daemons. Levels 1 and 3 now keep the compact row there.
 
 ## Choosing a level
 
@@ -54,7 +59,13 @@ That left loss: 99.89% and 99.83%, because a 20 ms link is just too long for a r
 | 75%, and a retry just after the usual delay | 0.47 | 4 |
 | The same, if any row of the batch can still be on time (chosen) | 0.27 | 4 |
 
-The second row would double the changed actions to save 0.1% of the rows.
+That met the target in virtual time, but daemons had 99.85%: their round trip is 22 ms, which leaves no time for the retry. A link that has loss and no time for a retry therefore
+keeps first transmissions to 64%. **This is a poor trade in quality.** It saves 0.1% of the rows, and raises the changed actions from about 4 to 7%. It costs about 0.002 of log loss, of the hub's gain of 0.07.
+`MAX_COPIED_UTILIZATION` undoes it. Coarser copies beside a finer first transmission would cost nothing in quality, but a worker caches one answer for each message, and they were not built.
+
+Two of three seeds then still missed, at the jump and before the tower had counted two losses. The backlog's limit is now a quarter of the slack instead of half, and one loss enables the retry. Seeds 1 to 4 have 99.92 to 100%.
+
+**256 features and 64 classes together** have 99.65% on daemons. The last level that passes takes 184 bytes a row, which leaves few copies, and the link loses 0.2% of the exchanges.
 
 ## Compatibility
 

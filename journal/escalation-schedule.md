@@ -111,6 +111,10 @@ Virtual time, one tower at 24 ms with 1% loss and 40% escalation. No variant mis
 
 The middle column had 99.1% on time with 8 ms of jitter, because both copies were late together. The tick now leaves room for the jitter too.
 
+On daemons, the towers of `avalanche_on_lossy_links` used 10.6 cores without this change and 9.3 with it (medians of three alternating runs), while they still read their clients every 4 ms.
+With the full tick for those reads and the other changes to the tower, they use 7.4, against 10.1 at `da5a41b`. The target of 5.5 is missed. It is what the towers used without any copy. A tower now takes one step and sends about one
+datagram in each 7 ms tick, which the local deadline limits, so what is left is the cost of a step. The price is the local p99.9, which rose from 6.5 to 9.7 ms in this scenario.
+
 ### Against bursts
 
 With bursts of 5 ms for 0.5% of the time, a row misses with probability 0.01 x exp(-span / 5 ms). The last copy's answer arrived 4 to 7.5 ms before its deadline.

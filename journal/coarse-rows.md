@@ -26,6 +26,10 @@ which costs most at 1 and 2 bits. That reuses the whole compact codec. A transfo
 
 Measuring the effects takes up to 4,096 rows of the hub model, about 45 CPU-seconds at 2 GB. A fold therefore keeps its parent's levels while the last one passes.
 
+The first version judged a level by the mean over the decision types that had rows. With rows of only one, the other's columns got one bit: 48% of its actions changed where 0% was reported.
+The mean also admitted a level that changed 27.5% of one type's actions, against 24.2% for a fallback. Each type is now judged by itself too, and new levels need rows of all.
+The cost: a fleet without outcomes of one type keeps its levels while they pass, but gets no new ones.
+
 ## Answers
 
 32 features, 64 classes with flat distributions. The log loss is 2.176 for exact answers, and 2.291 for the tower's.

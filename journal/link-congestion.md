@@ -86,3 +86,24 @@ The unlimited version failed three existing tests:
 - A sudden jitter of 15 ms looked like a growing queue, and cut the rows on time from 670 to 211. The queue must now exceed 30 ms. Restarting the measurement whenever the queue shrank did not help.
 - Rows that waited on a slow uplink paused the download, which fell from 109 to 96 kB/s. A late row now counts only if it is late by twice the jitter.
 - A hub that ran for 2 ms in 40 slowed a download by 4%. A tower without rows keeps the wider margin.
+
+The scenario then had 99.89 and 99.86% with two seeds. With only five towers, one of three seeds had 99.77%, so the margin to 99.8% is small.
+
+### Other links
+
+Virtual time, on-time % for seeds 1 to 3, at `da5a41b` and `10734c3`. The larger scenarios ran with 2 to 20 towers. The second commit also has that day's changes to towers and hubs.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `degraded_link` | 99.65, 99.79, 99.72 | 99.97, 99.89, 99.90 |
+| `degraded_link_overload` | 99.61, 99.75, 99.71 | 99.65, 99.76, 99.62 |
+| `policed_link` | 99.87, 99.78, 99.75 | 99.78, 99.80, 99.76 |
+| `random_links` | 99.997, 99.986, 99.993 | 99.983, 99.990, 99.993 |
+| `slow_hub_machine` | 99.989, 99.981, 99.977 | 99.983, 99.973, 99.975 |
+| `stalling_workers` | 100, 99.992, 100 | 100, 99.992, 99.996 |
+| `miss_causes` | 82.3, 83.4, 83.6 | 83.0, 82.9, 82.6 |
+| A rollout on lossy links, about 2,400 rows | 100, 99.88, 99.88 | 99.76, 99.88, 99.92 |
+| A long link that is slow; one that is full | 99.43, 99.45, 99.39; 99.994 or more | 99.39, 99.45, 99.36; 99.998 or more |
+| `unequal_paths`, `mtu_black_hole` | 100 | 100 |
+
+No mean fell by more than its spread over the seeds. `slow_hub_machine` is lower in all three, by 0.002 to 0.008 points.

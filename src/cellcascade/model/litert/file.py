@@ -29,7 +29,11 @@ _FIELD_SLOTS = {
     "LeakyReluOptions": {"alpha": 0},
     "GeluOptions": {"approximate": 0},
 }
-_TENSOR_TYPES = {"float32": 0, "int32": 2, "int8": 9}
+_SCALAR_WRITERS = {
+    kind: getattr(flatbuffers.Builder, f"Prepend{np.dtype(kind).name.capitalize()}Slot")
+    for kind in (np.bool_, np.int8, np.uint8, np.int32, np.uint32, np.uint64, np.float32)
+}
+_TENSOR_TYPES = {np.float32: 0, np.int32: 2, np.int8: 9}
 _SCHEMA_VERSION, _MAX_DEPRECATED_CODE = 3, 127
 _ALIGNMENT_BYTES = 64
 """Also the padding after each constant, beyond whose end the kernels may read."""
@@ -162,7 +166,7 @@ class FileBuilder:
             zero_points = np.zeros(len(scales), np.int64)
             fields["quantization"] = self._add_table("Quantization", scale=scales, zero_point=zero_points)
         self._constants.append(array)
-        fields.update(type=np.int8(_TENSOR_TYPES[array.dtype.name]), buffer=np.uint32(len(self._constants)))
+        fields.update(type=np.int8(_TENSOR_TYPES[array.dtype.type]), buffer=np.uint32(len(self._constants)))
         self._tensors.append(self._add_table("Tensor", shape=np.array(array.shape, np.int32), **fields))
         return len(self._tensors) - 1
 
@@ -180,7 +184,7 @@ class FileBuilder:
         builder.StartObject(max(slots.values()) + 1)
         for key, value in fields.items():
             if isinstance(value, np.generic):
-                getattr(builder, f"Prepend{value.dtype.name.capitalize()}Slot")(slots[key], value.item(), 0)
+                _SCALAR_WRITERS[type(value)](builder, slots[key], value.item(), 0)
             else:
                 builder.PrependUOffsetTRelativeSlot(slots[key], value, 0)
         return int(builder.EndObject())

@@ -29,7 +29,7 @@ _FIELD_SLOTS = {
     "LeakyReluOptions": {"alpha": 0},
     "GeluOptions": {"approximate": 0},
 }
-_SCALAR_WRITERS = {
+_SCALAR_WRITERS: dict[type, Any] = {
     kind: getattr(flatbuffers.Builder, f"Prepend{np.dtype(kind).name.capitalize()}Slot")
     for kind in (np.bool_, np.int8, np.uint8, np.int32, np.uint32, np.uint64, np.float32)
 }

@@ -98,6 +98,62 @@ The last row is best on the training days, but with 8 towers it followed drift m
 against 0.485 after 12). In the full benchmark, the chosen rule also lowered the hub model's change from 0.0027 to 0.0010. It was selected on
 the benchmark's own folds.
 
+## A full-size hub model got 16 steps
+
+The limit of 10^8 weights times steps left a model above 6.25 million weights 16 steps a round, on one core. A trained dense model of 40 MB stands in for the
+quality of one of 2 GB, with the same steps and validation rows. Figures are the cost of 1,000 decisions, four generations after drift on the simulator.
+
+| Model A, three seeds | Hub | Tower |
+| --- | --- | --- |
+| 16 steps | 319 to 330 | 263 to 266 |
+| 80 steps | 270 to 282 | |
+| **250 steps, or 16,000 rows** | **238 to 246** | |
+
+### Time and memory
+
+The roofline of 16,000 rows is 48 TFLOP. A core does 69 GFLOPS here, so that is 100 s on 7 threads and 46 s on 15. These are single runs on 8 CPUs.
+
+| Change | Stage | Before | After |
+| --- | --- | --- | --- |
+| Matrices are inputs of the session, so ONNX Runtime does not copy and repack them | 16 runtimes of a round | 63 s | 0 s |
+| That, and 7 threads | Scoring 256 rows | 7.7 s | 1.1 s |
+| The update is encoded once, and a step scales its magnitudes; with the two above | Step search, and its memory | 37 s, 8.8 GB | 11 s, 4.9 GB |
+| All three | A round without its training | 124 s | 30 s |
+| Threads share the slices of each matrix product | 16,000 rows, from the rate of a few steps | 930 s (computed) | 290 s |
+| Two, three and four steps overlap | | 290 s | 170, 160, 160 s |
+| Batches of 128 rows (not kept: half the steps) | | 160 s | 127 s |
+
+The plan was a cache of runtimes and of logits. Two cached float32 runtimes would have taken 4 GB, and reading in place made them free, so only int8 runtimes are cached.
+Threads in OpenBLAS were not tried: a pool over slices needs no dependency, and leaves the towers' slices as they are. Overlapping helps because 40% of a
+step's time was in nodes that run on one thread. With eight steps at once, the costs stayed within 2 of those with three. The check for rows that the model
+cannot answer was a further forward pass over all drawn rows. It now runs just ahead of the steps, and not at all for a plain dense graph.
+
+On daemons, with the whole fleet on 16 CPUs and the core at idle priority, 112 s trained 8,640 rows with three overlapping steps and 12,160 with eight. The core then used only
+8.2 CPUs of about 13 free ones. The cause is not established: the GIL, or threads that any other process preempts, which delays the whole product.
+The next steps would be an analytic gradient of GELU, a cheaper one of LayerNormalization, and bfloat16 products.
+
+An update that the time limit cut short was first scaled up, as if its learning rate had been higher. That overshot, and raised a small model's loss from 2.8 to 4.6.
+The rate now follows from the number of steps that is expected to fit.
+
+### A second model did not catch up
+
+Model A was trained with PyTorch. Model B has the same layers, but the lab trained it, with a higher rate for its input layer. With 250 steps it stayed at 300 to 306.
+Its hidden layers ran at a thousandth of their stability limit, because the bound on the curvature assumes that the logits follow directly. Its input layer ran at a
+twentieth, and that layer alone can start to read the features that matter only after the drift.
+
+| Model B, one seed; the tower has 263 | Hub |
+| --- | --- |
+| As above | 300 |
+| All layers share one stability limit equally | 280 |
+| **The first gets a quarter and the others share a half; no limit on the norm; 1,024 rows for the step search instead of 256** | **248** |
+| Twice those rates (not kept, for a margin to divergence) | 236 |
+
+In one round of 120 steps, the log loss was 0.577 at first, 0.562 and 0.538 with a quarter and all of a shared limit, and 0.521 with the chosen shares. Higher rates reached the limit on the
+norm, which is meant for a tower's delta, and which then shrank the useful part too. With 256 rows the search had cut good updates to 1/16. These rules apply only above 8 million weights.
+
+With 400 calibration rows of each type, up to 7.2% of the rows escalated, so a large model now gets 1,024 too. The hub weight still follows a generation late, because its limit
+uses the parent's hub model.
+
 ## A rollback must discard samples
 
 After a rollback, the core retrained the hub model on the wrong labels that it still held. Discarding them is not enough, because towers

@@ -3,7 +3,7 @@
 Usage: python tools/measure_hub_drift.py SEED STEP_COUNT...
 
 The model has 40 MB, because one of 2 GB cannot be trained from scratch on a CPU. A missed handoff costs five other
-errors. Each line gives the cost of 1,000 decisions. A run takes about five minutes on one core.
+errors. Each line gives the cost of 1,000 decisions. A run takes about 15 minutes on one core.
 """
 
 import sys

@@ -84,10 +84,18 @@ The flag was first dismissed, because a model of width 264 still differed with i
 
 In a profile of the tower, the product kernel had 75% of the model's time, at 7 GB/s. The other operators had 13%, and resizing 12%.
 
+`bench hub --model dense-cpu` reached 4,100 to 4,400 rows per CPU-second on the busy Xeon, and mosec with ONNX Runtime 2,600 to 2,900. The model alone computed 96 rows in 11.6 to 17.8 ms,
+depending on the minute, and the product kernel had 73% of that. So 7,000 needs an idle host, and removing every other operator would gain a third.
+
+**Without VNNI, LiteRT loses.** Beside the earlier commit on such an EPYC, with 9% steal time, both towers saturated their core, and missed 5.3 and 6.8% against 2.5 and 2.7%. The hub had 790 and 990 rows per
+CPU-second against 1,000. The commits differ in much else, but saturation means large calls, where LiteRT is 10% slower. Selecting ONNX Runtime on such CPUs was rejected: `publish` applies the accuracy
+limits to one runtime, and replays would differ between machines.
+
 ## Restarts
 
 A crashed dense tower needs about 1.0 CPU-second on a saturated host: 0.62 for imports, 0.10 to read and hash the weights, 0.16 to convert them and 0.03 to load them. The
-profile of the imports is flat. A cache of the converted file would save 0.14, and would need its own integrity check, so it was not built.
+profile of the imports is flat. A cache of the converted file would save 0.14, and would need its own integrity check, so it was not built. Avoiding NumPy's dtype names in the table writer saved 19 ms.
+The gap after a crash was 0.96 to 1.18 s against 1.00 to 1.05 on the Xeon, and 0.93 to 1.08 against 0.76 to 0.97 on the EPYC, before that change. The target of 1 s is missed.
 
 ## The 2 GB model
 
@@ -117,6 +125,6 @@ that the scheduler shortens a call for an urgent row. It now takes 75% of the ra
 A worker leaves one core of four or more free, because every thread waits for a preempted one. It no longer times a threaded model of a known structure, which would
 take the cores of the generation in service.
 
-Three runs on the EPYC without VNNI had 0 to 3% on time: a row takes 2 ms there. One of them used so little CPU that its workers had probably stayed on one thread. Both of their timings
+Three runs on the EPYC without VNNI had 0 to 3.4% on time: a row takes 2 ms there. One of them used so little CPU that its workers had probably stayed on one thread. Both of their timings
 would have exceeded 18 ms, and 0 rows/s did not beat 0; durations now decide that case. A run on the Xeon had 6%, with calls of 23 ms on 3.5 cores. The lab had silently not reserved the
 hubs' CPUs, because they could take only half of the machine, and other work preempted the threads.

@@ -150,6 +150,7 @@ twentieth, and that layer alone can start to read the features that matter only 
 
 In one round of 120 steps, the log loss was 0.577 at first, 0.562 and 0.538 with a quarter and all of a shared limit, and 0.521 with the chosen shares. Higher rates reached the limit on the
 norm, which is meant for a tower's delta, and which then shrank the useful part too. With 256 rows the search had cut good updates to 1/16. These rules apply only above 8 million weights.
+Afterwards, another seed of model B, on which nothing was chosen, went from 304 to 236, and model A from 240 to 235.
 
 With 400 calibration rows of each type, up to 7.2% of the rows escalated, so a large model now gets 1,024 too. The hub weight still follows a generation late, because its limit
 uses the parent's hub model.

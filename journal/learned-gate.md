@@ -67,6 +67,7 @@ Six new seeds. The interval is the central 90% of a bootstrap over seeds and day
 The target of 60% on the traces is missed on these days, and was not pursued, because a second look would have been tuning. What limits the figure is its
 denominator: the hub model saves 2.0% of the cost, and the seeds' shares range from 25% to 210%. The numerator is far steadier: the cascade saves 1.05% of the cost
 (0.55 to 1.53) instead of 0.29%. On the traces, a score passed its test in only a sixth of the calibrations.
+`bench quality` ran afterwards, on all days and three other seeds, and gave 95% (75 to 177% by seed) and 54%.
 
 ### What it cost
 

@@ -56,6 +56,11 @@ class ScriptedFleet:
         self._metrics = {tower_id: Counter() for tower_id in core.network.fleet.towers_by_id}
         core.nodes["admin"].process.spawn_task(self._run())
 
+    def restart_towers(self, tower_ids):
+        for tower_id in tower_ids:
+            kept = {name: self._metrics[tower_id][name] for name in ("generation", "content", "restart_count")}
+            self._metrics[tower_id] = Counter(kept) + Counter(restart_count=1)
+
     def _get_content(self, number):
         restores = self._core.get_snapshot().manifests[number].restores
         return self._get_content(restores) if restores else number
@@ -115,7 +120,7 @@ class ScriptedFleet:
     def _build_report(self, tower_id):
         metrics = self._metrics[tower_id]
         report = NodeReport(
-            1,
+            1 + metrics["restart_count"],
             int(asyncio.get_running_loop().time() * 1000),
             tuple(metrics[name] for name in COUNTER_NAMES),
             *(metrics[name] for name in ("generation", "generation_decisions", "generation_low_confidence")),

@@ -94,6 +94,16 @@ async def test_small_wave_is_not_outvoted_by_the_earlier_ones(core):
     assert fleet.towers_by_generation[2] == WEST | EAST | {"t2", "t5"}
 
 
+@run_on_core(tower_count=100, regions=REGIONS)
+async def test_small_wave_is_not_outvoted_by_held_canaries(core):
+    fleet = await publish_import(core, RolloutPlan("", is_held=True))
+    await wait_for_hold(core)
+    weak_ids = [min(region - fleet.towers_by_generation[2]) for region in (WEST, EAST, NORTH)]
+    fleet.get_behavior = lambda tower_id, content: WEAK if content == 2 and tower_id in weak_ids else HEALTHY
+    await core.client.promote_import(f"id={','.join(weak_ids)}")
+    assert (await wait_for_verdict(core)).reason.startswith("on 3 of 3 towers, the low-confidence share")
+
+
 @run_on_regions
 async def test_earlier_wave_is_still_checked_during_a_later_hold(core):
     fleet = await publish_import(core, RolloutPlan("id=t0,t1,t2", is_held=True))
@@ -118,6 +128,18 @@ async def test_cost_that_only_a_whole_region_shows_rejects_an_import(core):
     worse, better = (CostComparison(DecisionType.HANDOFF, False, 200, 20 + change, 20, 8) for change in (8, -4))
     fleet.get_report_changes = lambda tower_id, content: {"cost_comparisons": (worse if tower_id in NORTH else better,)}
     assert (await wait_for_verdict(core)).reason.startswith("in region=north, on 9 towers, the handoff actions cost")
+
+
+@pytest.mark.parametrize(("north_increase", "verdict"), [(0.08, "healthy"), (0.25, "rejected")])
+@run_on_regions
+async def test_region_may_cost_as_much_more_as_equally_good_models_differ(core, north_increase, verdict):
+    fleet = await publish_import(core, None)
+    north, other = (
+        CostComparison(DecisionType.HANDOFF, False, 4096, 800 * (1 + increase), 800, 200)
+        for increase in (north_increase, -north_increase / 2)
+    )
+    fleet.get_report_changes = lambda tower_id, content: {"cost_comparisons": (north if tower_id in NORTH else other,)}
+    assert (await wait_for_verdict(core)).verdict == verdict
 
 
 @run_on_regions

@@ -82,7 +82,7 @@ class TowerCheck:
         sample, expected = self.measure_generation(reports.current), self._predict_value(reports, control)
         if expected is None or sample.size < MIN_SAMPLE_SIZE:
             return None
-        if sample.mean - self._compute_tolerance(sample, expected) <= expected:
+        if sample.mean - self.max_increase - _compute_margin(sample) <= expected:
             return None
         return (sample.mean, expected) if self._is_attributable(reports, control, expected) else None
 
@@ -98,9 +98,6 @@ class TowerCheck:
 
     def _measure_final_interval(self, before: NodeReports, after: TrialReports) -> Sample:
         return self.measure_interval(before.previous, before.newest)
-
-    def _compute_tolerance(self, sample: Sample, expected: float) -> float:
-        return self.max_increase + _compute_margin(sample)
 
     def _get_default_baseline(self, reports: TrialReports) -> float | None:
         return 0.0
@@ -189,20 +186,41 @@ class LossCheck(TowerCheck):
 
     fleet_loss: float | None = None
     """The baseline's loss on all towers, for a tower that has none of its own."""
+    needs_own_baseline: bool = False
+    """Set if towers vote by region, because one region's loss says nothing about another's."""
+
+    def find_regression(self, reports: TrialReports, control: ControlGroup | None) -> tuple[float, float] | None:
+        sample, before = self.measure_generation(reports.current), reports.baseline
+        rise, control_loss = (control.rise, control.value) if control else (0.0, 0.0)
+        if before and (baseline := self.measure_generation(before)).size >= MIN_SAMPLE_SIZE:
+            expected = max(baseline.mean + rise, self._measure_final_interval(before, reports).mean)
+            return self.compare_loss(sample, expected, baseline.size)
+        baseline = sum_losses(reports.current.newest.previous_scores)
+        if reports.follows_baseline and baseline.size >= MIN_SAMPLE_SIZE:
+            # A site that has restarted has missed the controls' earlier rise, which their loss includes.
+            return self.compare_loss(sample, max(baseline.mean + rise, control_loss), baseline.size)
+        other_loss = control.value if control else self.fleet_loss
+        return None if other_loss is None or self.needs_own_baseline else self.compare_loss(sample, other_loss)
+
+    def compare_loss(
+        self, sample: Sample, expected: float, baseline_size: float = math.inf
+    ) -> tuple[float, float] | None:
+        """`expected` was measured on `baseline_size` outcomes.
+
+        The variance of a calibrated model's row losses is about their mean. That of a wrong one is larger.
+        """
+        if min(sample.size, baseline_size) < MIN_SAMPLE_SIZE:
+            return None
+        means_and_sizes = (sample.mean, sample.size), (expected, baseline_size)
+        variance = sum(max(mean * (1 + mean), 0.1) / size for mean, size in means_and_sizes)
+        limit = (1 + self.max_increase) * expected + 3 * math.sqrt(variance)
+        return (sample.mean, expected) if sample.mean > limit else None
 
     def measure_generation(self, reports: NodeReports) -> Sample:
         return self._read_totals(reports.newest)
 
     def _read_totals(self, report: NodeReport) -> Sample:
         return sum_losses(report.scores)
-
-    def _compute_tolerance(self, sample: Sample, expected: float) -> float:
-        """The variance of a calibrated model's row losses is about their mean. That of a wrong one is larger."""
-        return self.max_increase * expected + 3 * math.sqrt(max(sample.mean * (1 + sample.mean), 0.1) / sample.size)
-
-    def _get_default_baseline(self, reports: TrialReports) -> float | None:
-        baseline = sum_losses(reports.current.newest.previous_scores)
-        return baseline.mean if reports.follows_baseline and baseline.size >= MIN_SAMPLE_SIZE else self.fleet_loss
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ A model can fail in one region while most towers pass. So every value of a label
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.core.release.selection import rank_towers
@@ -21,25 +22,36 @@ Ranks = Sequence[tuple[int, str]]
 """Towers with their ranks, in ascending order."""
 
 
-def divide_towers(fleet: Fleet, release: Release, generation: int, has_groups: bool) -> tuple[Ranks, dict[str, Ranks]]:
-    """Return the towers that may vote on the stage or serve as controls, and the candidates of each group by name."""
+class Division(NamedTuple):
+    stage_ranks: Ranks
+    """The towers that may vote on the stage or serve as controls."""
+    groups: dict[str, Ranks]
+    """The candidates of each group, by its name."""
+    earlier_ids: set[str]
+    """The towers of the earlier waves."""
+
+
+def divide_towers(fleet: Fleet, release: Release, generation: int, has_groups: bool) -> Division:
     ranks = rank_towers(fleet, generation + release.canary_salt)
-    stage_ranks, groups = ranks, defaultdict[str, list[tuple[int, str]]](list)
+    stage_ranks, groups, earlier_ids = ranks, defaultdict[str, list[tuple[int, str]]](list), set[str]()
     if rollout := release.get_rollout(generation):
         earlier, last_ids = split_waves(rollout, fleet)
-        assigned_ids = last_ids.union(*earlier.values())
+        earlier_ids = earlier_ids.union(*earlier.values())
+        assigned_ids = last_ids | earlier_ids
         controls = [(rank, key) for rank, key in ranks if key not in assigned_ids]
         ranks = [(WAVE_RANK, key) for _, key in ranks if key in assigned_ids]
         stage_ranks = [item for item in ranks if item[1] in last_ids] + controls
-        groups |= {f"the wave {name}": [item for item in ranks if item[1] in ids] for name, ids in earlier.items()}
+        for selector, tower_ids in earlier.items():
+            groups[f"the wave {selector or 'of canaries'}"] = [item for item in ranks if item[1] in tower_ids]
     if not has_groups:
-        return stage_ranks, {}
+        return Division(stage_ranks, {}, earlier_ids)
     names = _select_label_names(fleet)
     for item in ranks:
         labels = fleet.towers_by_id[item[1]].labels
         for name in names & labels.keys():
             groups[f"{name}={labels[name].casefold()}"].append(item)
-    return stage_ranks, {name: items[:MAX_CANDIDATE_COUNT] for name, items in sorted(groups.items())}
+    candidates: dict[str, Ranks] = {name: items[:MAX_CANDIDATE_COUNT] for name, items in sorted(groups.items())}
+    return Division(stage_ranks, candidates, earlier_ids)
 
 
 def _select_label_names(fleet: Fleet) -> set[str]:

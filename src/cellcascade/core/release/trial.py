@@ -4,6 +4,7 @@ Each node passes or fails by itself and has one vote, so a node with extreme cou
 Only the misses that hub machines cause are also weighted by traffic.
 """
 
+import dataclasses
 import itertools
 import math
 import statistics
@@ -18,7 +19,8 @@ from cellcascade.core.fleet_status import DISCONNECT_INTERVAL_COUNT
 from cellcascade.core.policy.state import Trial
 from cellcascade.core.release import checks
 from cellcascade.core.release.baseline import Baseline
-from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, ControlGroup, TowerCheck
+from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, TowerCheck
+from cellcascade.core.release.controls import ControlInterval, Reports
 from cellcascade.core.release.groups import divide_towers
 from cellcascade.core.release.selection import MAX_EXTRA_CANARY_COUNT, count_canaries
 from cellcascade.core.store.snapshot import Snapshot
@@ -32,7 +34,6 @@ MAX_GROUP_SIZE = 100
 """A larger group of trial or control towers is sampled, which bounds the time of one evaluation."""
 LABEL_SAMPLE_SIZE = 9
 """The towers that vote for one value of a label, or for one earlier wave."""
-MIN_CONTROL_COUNT = 3
 MAX_ERROR_INCREASE = 0.01
 MAX_ERROR_TOWER_SHARE = 0.2
 """Below a majority, because only some towers may receive the requests that a generation cannot serve."""
@@ -45,6 +46,8 @@ MAX_SHED_INCREASE = 0.01
 MAX_RELATIVE_LOSS_INCREASE = 0.2
 CANARY_COST_DEVIATION = 0.05
 """Two equally good models differ by about this share of the cost on one tower, so a few canaries misjudge the fleet."""
+GROUP_COST_DEVIATION = 0.1
+"""Any of up to 64 groups can reject an import, so each needs a wider margin than a stage (journal/rollouts.md)."""
 MIN_BUSY_WORKER_PERCENT = 50
 """A worker with this utilization confirms one tower's report that its rows wait in the hub."""
 STALL_TIMEOUT_SHARE = 0.05
@@ -67,7 +70,6 @@ _SHED_ROWS = checks.DeadlineCheck(
     "share of shed rows", MAX_SHED_INCREASE, ("shed_rows_total",), REQUEST_COUNTERS, MAX_ERROR_TOWER_SHARE
 )
 
-Reports = Mapping[str, NodeReports]
 Regressions = Mapping[TowerCheck, Mapping[str, tuple[float, float]]]
 """By check and tower ID, the actual and the expected value."""
 
@@ -123,14 +125,14 @@ class TrialEvaluator:
         self.tower_count = len(fleet.towers)
         self.baseline = Baseline(snapshot, trial, baseline)
         has_groups = not self.baseline.is_learned_step  # Otherwise false labels in one region would stop all learning.
-        self._ranks, self._groups = divide_towers(fleet, snapshot.state.release, trial.generation, has_groups)
+        release = snapshot.state.release
+        self._ranks, self._groups, self._earlier_ids = divide_towers(fleet, release, trial.generation, has_groups)
         self._has_new_hub_model = not self.baseline.is_learned_step and not (
             self.baseline.manifest and self.baseline.manifest.hub.spec == self.manifest.hub.spec
         )
         self._min_decision_count = min(MIN_SAMPLE_SIZE, fleet.release.canary_min_decisions)
         self._tower_deviation = CANARY_COST_DEVIATION if trial.stage == "canary" else 0.0
-        self._control_starts: dict[str, NodeReports] = {}
-        """The control towers' reports from when most of the trial's towers activated the generation."""
+        self._interval = ControlInterval({}, {}, ())
         self.watched_ids: set[str] = set()
         """The towers whose reports decide the trial, and the first idle ones to which the generation is assigned."""
         self.traffic_start_s = math.inf
@@ -157,11 +159,16 @@ class TrialEvaluator:
         )
         active = self._select_active(towers)
         sampled = self._select_active({key: reports[key] for key in itertools.chain(towers, *groups.values())})
-        compared = {key: self.baseline.select_reports(tower) for key, tower in sampled.items()}
-        if 2 * len(active) <= len(towers) or not self._control_starts:
+        rollout, member_ids = release.get_rollout(self.trial.generation), self.watched_ids - controls.keys()
+        passed_ids = member_ids if rollout and rollout.has_passed else member_ids & self._earlier_ids
+        is_outdated = passed_ids and not all(map(self._interval.covers_majority, (controls, sampled)))
+        if 2 * len(active) <= len(towers) or is_outdated or not self._interval.control_starts:
             oldest_s = now_s - DISCONNECT_INTERVAL_COUNT * fleet.telemetry.report_interval_s
             # The report of a tower that was not watched may be much older than the activation.
-            self._control_starts = {key: tower for key, tower in controls.items() if tower.received_s > oldest_s}
+            starts = {key: tower for key, tower in controls.items() if tower.received_s > oldest_s}
+            members = {key: reports[key] for key in member_ids if key in reports}
+            self._interval = ControlInterval(starts, members, passed_ids)
+        compared = {key: self.baseline.select_reports(tower) for key, tower in sampled.items()}
         if self._has_new_hub_model:
             oldest_s = now_s - 2 * fleet.telemetry.report_interval_s
             live_ids = {machine_id for machine_id, machine in machines.items() if machine.received_s > oldest_s}
@@ -172,8 +179,13 @@ class TrialEvaluator:
         all_regressions: dict[TowerCheck, dict[str, tuple[float, float]]] = defaultdict(dict)
         exempt_ids = self._list_escalation_checks(machines)
         for check in (*self._list_request_checks(), low_confidence, *exempt_ids):
-            control = self._measure_controls(check, reports)
-            for key in compared.keys() - exempt_ids.get(check, ()):
+            control, tower_ids = self._interval.measure_controls(check, reports), set(compared)
+            if isinstance(check, checks.LossCheck):  # Long after the activation, only controls can rule out drift.
+                tower_ids -= passed_ids.difference(self._interval.select_activated_ids(sampled) if control else ())
+                all_regressions[check] = self._interval.find_passed_regressions(
+                    check, reports, fleet.release.trial_duration_s
+                )
+            for key in tower_ids.difference(exempt_ids.get(check, ())):
                 if regression := check.find_regression(compared[key], control):
                     all_regressions[check][key] = regression
         regressions, failed_ids, passed = self._collect_votes(active, compared, all_regressions)
@@ -199,10 +211,11 @@ class TrialEvaluator:
             is_rollout_stuck=bool(towers or lost_count) and not active,
             can_add_tower=self._can_add_tower(fleet, towers, failed_ids | passed.keys(), reports),
         )
+        group_regressions = _select_group_regressions(all_regressions, compared)
         for name, group in groups.items():
             lost_ids = history.group_member_ids.intersection(key for _, key in self._groups[name])
             lost_count = self._count_lost_members(fleet, lost_ids, reports)
-            vote = self._evaluate_group(fleet, group, lost_count, compared, all_regressions, age_s)
+            vote = self._evaluate_group(fleet, group, lost_count, compared, group_regressions, age_s)
             evidence = _add_group_vote(evidence, name, vote)
         return evidence
 
@@ -237,7 +250,7 @@ class TrialEvaluator:
         voter_count = len(towers) - (stuck_count := _count_stuck_towers(fleet, inactive, age_s))
         if len(towers) >= 2 and (
             failure := _find_failed_vote(regressions, len(towers), stuck_count)
-            or _find_pooled_cost_failure([compared[key] for key in active], CANARY_COST_DEVIATION)
+            or _find_pooled_cost_failure([compared[key] for key in active], GROUP_COST_DEVIATION)
         ):
             return Evidence("failed", failure)
         is_open = voter_count >= max(2, 2 * len(passed)) and len(passed) + len(failed_ids) < voter_count
@@ -395,8 +408,13 @@ class TrialEvaluator:
         # Without control towers, drift would reject the learned generation that adapts to it. A comparison with
         # its parent on the same rows has no such bias.
         if self.trial.stage == "canary" or not self.baseline.was_compared_by_core:
-            name = "log loss on reported outcomes"
-            result.append(checks.LossCheck(name, MAX_RELATIVE_LOSS_INCREASE, fleet_loss=self.baseline.fleet_loss))
+            loss_check = checks.LossCheck(
+                "log loss on reported outcomes",
+                MAX_RELATIVE_LOSS_INCREASE,
+                fleet_loss=self.baseline.fleet_loss,
+                needs_own_baseline=bool(self._groups or self.trial.wave_count),
+            )
+            result.append(loss_check)
         for decision_type in (gate.decision_type for gate in manifest.gates):
             name = f"cost of the {decision_type.label} actions"
             result.append(
@@ -405,18 +423,6 @@ class TrialEvaluator:
                 )
             )
         return result
-
-    def _measure_controls(self, check: TowerCheck, reports: Reports) -> ControlGroup | None:
-        values, rises = [], []
-        for tower_id, start in self._control_starts.items():
-            if (tower := reports.get(tower_id)) and tower.encoded_first == start.encoded_first:
-                sample = check.measure_interval(start.newest, tower.newest)
-                if sample.size >= MIN_SAMPLE_SIZE / 2:
-                    values.append(sample.mean)
-                    rises.append(sample.mean - check.measure_generation(start).mean)
-        if len(values) < MIN_CONTROL_COUNT:
-            return None
-        return ControlGroup(statistics.median(values), max(statistics.median(rises), 0))
 
     def _can_pass(self, reports: checks.TrialReports) -> bool:
         """A new hub model does not pass while its unanswered share is over the limit, even if not yet significantly."""
@@ -456,6 +462,16 @@ class TrialEvaluator:
 def is_unanswered_guest(tower: NodeReports) -> bool:
     """Return whether the tower reports through a standby hub that answers few of its rows."""
     return tower.is_parent_standby and _UNANSWERED.measure_generation(tower).mean >= MAX_OUTAGE_INCREASE
+
+
+def _select_group_regressions(regressions: Regressions, compared: Mapping[str, checks.TrialReports]) -> Regressions:
+    """Omit the increases of cost that are within GROUP_COST_DEVIATION."""
+    selected = dict(regressions)
+    for check, by_tower in regressions.items():
+        if isinstance(check, checks.CostCheck):
+            wider = dataclasses.replace(check, tower_deviation=GROUP_COST_DEVIATION)
+            selected[check] = {key: by_tower[key] for key in by_tower if wider.find_regression(compared[key], None)}
+    return selected
 
 
 def _add_group_vote(evidence: Evidence, name: str, vote: Evidence) -> Evidence:

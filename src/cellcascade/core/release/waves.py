@@ -90,6 +90,11 @@ def split_waves(rollout: Rollout, fleet: Fleet) -> tuple[dict[str, set[str]], se
         towers = [fleet.towers_by_id[key] for key in remaining_ids]
         earlier[selector] = {tower.id for tower in select_towers(towers, selector, is_strict=False)}
         remaining_ids -= earlier[selector]
+    if rollout.waves[0].selector == CANARIES and len(rollout.waves) > 1 and not rollout.is_complete:
+        # No selector names the canaries, so those that the last one matches vote with the last wave.
+        towers = [fleet.towers_by_id[key] for key in remaining_ids]
+        last_ids = {tower.id for tower in select_towers(towers, rollout.waves[-1].selector, is_strict=False)}
+        earlier[CANARIES], remaining_ids = remaining_ids - last_ids, last_ids
     return earlier, remaining_ids or all_ids
 
 

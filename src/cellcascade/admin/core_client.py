@@ -157,11 +157,11 @@ class CoreClient:
         *,
         is_held: bool = False,
         first_generation: int = 0,
-        on_wait: Callable[[], None] = lambda: None,
+        on_wait: Callable[[bool], None] = lambda is_shadow: None,
     ) -> int:
         """Start the next wave once the last has passed, or the trial of a shadow. Return the generation in trial.
 
-        `first_generation` names the rollout. By default, it is the open one.
+        `first_generation` names the rollout. By default, it is the open one. `on_wait` is told if it is a shadow run.
         """
         await self.list_generations(1)  # Unlike `get_status`, this waits for a recovering core.
         status = await self.get_status()
@@ -172,7 +172,7 @@ class CoreClient:
         )
         timeout_s = DEFAULT_TIMEOUT_S / 2 if rollout.is_shadow else CALL_TIMEOUT_S  # The site reads a shadow's models.
         while not (generation := (await self.call_leader(messages.PROMOTE, request, timeout_s)).generation):
-            on_wait()
+            on_wait(rollout.is_shadow)
         return await self._confirm_command(Confirmation(request.request_id, awaits_import=True)) or generation
 
     async def end_shadow_run(self) -> None:

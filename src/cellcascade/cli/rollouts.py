@@ -19,6 +19,9 @@ from cellcascade.config.labels import select_towers
 from cellcascade.errors import InputError
 from cellcascade.generation.operator_messages import RolloutPlan
 
+_WAVE_WAIT_TEXT = "Waiting for the current stage to pass. An interrupt leaves it as it is."
+_SHADOW_WAIT_TEXT = "Waiting for the commit. It continues after an interrupt; `cellcascade rollback --shadow` stops it."
+
 
 def promote_import(
     selector: Annotated[
@@ -34,8 +37,8 @@ def promote_import(
         raise InputError("the selector is empty; omit it to release to all towers")
 
     @functools.cache
-    def report_wait() -> None:
-        print("Waiting for the current stage to pass. An interrupt leaves it as it is.", file=sys.stderr, flush=True)
+    def report_wait(is_shadow: bool) -> None:
+        print(_SHADOW_WAIT_TEXT if is_shadow else _WAVE_WAIT_TEXT, file=sys.stderr, flush=True)
 
     number = call_core(
         fleet, credentials, lambda client: client.promote_import(selector or "", is_held=hold, on_wait=report_wait)

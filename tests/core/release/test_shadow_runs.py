@@ -59,6 +59,25 @@ async def test_learning_continues_and_promote_releases_the_models_under_a_new_nu
     assert snapshot.state.release.rollout is None and snapshot.state.get_record(2).shadow.types
 
 
+@pytest.mark.parametrize("is_ended", [False, True])
+@run_on_core(tower_count=30, regions=("west", "east", "north"), generation_period_s=40)
+async def test_promote_that_is_interrupted_behind_a_canary_commits_unless_the_run_is_ended(core, is_ended):
+    await start_shadow_run(core)
+    await core.fold_deltas(build_delta(0))
+    wait_arguments = []
+    task = asyncio.create_task(core.client.promote_import(on_wait=wait_arguments.append))
+    await wait_until(lambda: wait_arguments and core.get_snapshot().state.queued_import)
+    task.cancel()
+    if is_ended:
+        await core.client.end_shadow_run()
+
+    await asyncio.sleep(45)
+
+    snapshot = core.get_snapshot()
+    assert wait_arguments[0] is True and snapshot.state.queued_import is None
+    assert (snapshot.released.tower.spec == snapshot.manifests[2].tower.spec) != is_ended
+
+
 @pytest.mark.parametrize("command", ["publish", "rollback"])
 @run_on_regions
 async def test_later_command_on_the_models_ends_the_run(core, command):

@@ -8,6 +8,7 @@ from collections.abc import Callable, Coroutine
 from contextvars import Context, ContextVar, copy_context
 from random import Random
 from typing import Any, TypeVar
+from unittest import mock
 
 ResultT = TypeVar("ResultT")
 
@@ -45,6 +46,7 @@ class VirtualLoop(asyncio.BaseEventLoop):
     def __init__(self, seed: int) -> None:
         super().__init__()
         self.random = Random(seed)
+        self._token_random = Random(f"tokens {seed}")
         self._now_s = 0.0
         self._counter = itertools.count()
         self._runnable: deque[_Callback] = deque()
@@ -56,8 +58,10 @@ class VirtualLoop(asyncio.BaseEventLoop):
         asyncio._set_running_loop(self)
         try:
             task = self.create_process().spawn_task(coroutine)
-            while not task.done():
-                self._run_instant()
+            # The operator's request IDs enter manifests, whose hashes order the transfers of blobs.
+            with mock.patch("secrets.token_hex", lambda byte_count: self._token_random.randbytes(byte_count).hex()):
+                while not task.done():
+                    self._run_instant()
             return task.result()
         finally:
             try:

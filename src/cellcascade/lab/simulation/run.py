@@ -7,7 +7,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
 from typing import Any
-from unittest import mock
 
 from cellcascade.admin.core_client import CoreClient, UnconfirmedError
 from cellcascade.core.release.branch_limit import CONDITION_NAME as BRANCH_LIMIT_CONDITION
@@ -73,11 +72,8 @@ class Simulation:
 
     def run(self) -> SeedResult:
         checker, error = self._checker, None
-        random = Random(f"tokens {self._seed}")
         try:
-            # The operator's request IDs enter manifests, whose hashes order the transfers of blobs.
-            with mock.patch("secrets.token_hex", lambda byte_count: random.randbytes(byte_count).hex()):
-                self._loop.run_coroutine(self._run_phases())
+            self._loop.run_coroutine(self._run_phases())
         except Exception:
             error = traceback.format_exc()
         counts = {

@@ -65,3 +65,33 @@ imports its models again. The recovery already did that for interrupted imports,
 
 A recovery commits an interrupted import again, which would have been a trial on all towers. The rollout now stays in the release for as long as `interrupted_import` names it, and `promote`
 is a command on the models, so the release with the newest promotion is the one from which the core continues.
+
+## False rejections
+
+The checks were built for a minute on random towers. A hold runs them for hours on one region, and groups repeat them up to 64 times. Both rejected good imports.
+
+**The log loss** compares different rows. Scripted fleets showed four ways to fail with an equally good model:
+
+| Case | Cause | Now |
+| --- | --- | --- |
+| A region with a higher loss, after both sites restarted | The other regions' loss stood in for its baseline | Only its own loss does |
+| `promote` after drift on all towers, or a restart of the towers | The new trial had the wave's loss since its activation, and the controls' rise only from now on | A passed wave and the controls are compared over the same two intervals |
+| A hold on all towers, with drift | No controls | No vote on the loss |
+| A baseline of about 35 outcomes, 20 regions of 3 towers, 10 minutes | The limit shrank with the hold, and ignored the baseline's error | MC_RESULT |
+
+The first fix for the second case took each tower's mean since its activation as the reference. That failed when the controls had restarted, because their means then cover another time.
+Drift in the held region alone still rolls the import back. Only running the baseline on the towers for the whole hold could tell it from a model that fails at night.
+
+**The cost** was compared for 66 pairs of models that differ only in their seed and by under +2% in total, on the traces: seeds 201 to 204 of the workload of
+`tools/measure_false_rejections.py`, 4,096 outcomes on each of 30 towers, random groups. The whole fleet rejected none, and on the simulator no group did either.
+In the `fleet` stage, a group's votes had no allowance for the differences between towers. These are the rejected pairs, for groups of 2, 3, 5 and 9 towers:
+
+| Allowance per tower | The 30 towers in such groups | 60 groups | One group costs +25% | +50% |
+| --- | --- | --- | --- | --- |
+| None in votes, 5% in the sum | 21, 33, 5, 0 | 47, 58, 34, 11 | 53, 61, 66, 66 | 61, 66, 66, 66 |
+| 5%, as for canaries | 1, 3, 2, 0 | 12, 16, 15, 10 | 40, 54, 65, 66 | 60, 66, 66, 66 |
+| 5%, shared by the group | 1, 2, 0, 0 | 9, 10, 0, 0 | 36, 47, 54, 62 | 60, 66, 66, 66 |
+| **10%** | 0, 0, 0, 0 | 2, 3, 0, 0 | 3, 24, 54, 66 | 54, 65, 66, 66 |
+| 15% | 0, 0, 0, 0 | 0, 0, 0, 0 | 1, 0, 15, 58 | 32, 58, 66, 66 |
+
+The 60 groups overlap, and the increases were added to the sums. The towers of a real region may differ from the others in the same direction, which random groups do not show.

@@ -77,7 +77,7 @@ The checks were built for a minute on random towers. A hold runs them for hours 
 | A region with a higher loss, after both sites restarted | The other regions' loss stood in for its baseline | Only its own loss does |
 | `promote` after drift on all towers, or a restart of the towers | The new trial had the wave's loss since its activation, and the controls' rise only from now on | A passed wave and the controls are compared over the same two intervals |
 | A hold on all towers, with drift | No controls | No vote on the loss |
-| A baseline of about 35 outcomes, 20 regions of 3 towers, 10 minutes | The limit shrank with the hold, and ignored the baseline's error | MC_RESULT |
+| A baseline of about 35 outcomes, 20 regions of 3 towers, 10 minutes | The limit shrank with the hold, and ignored the baseline's error | It includes that error: 0 of 12 runs are rejected, against 3 of 12 |
 
 The first fix for the second case took each tower's mean since its activation as the reference. That failed when the controls had restarted, because their means then cover another time.
 Drift in the held region alone still rolls the import back. Only running the baseline on the towers for the whole hold could tell it from a model that fails at night.
@@ -95,3 +95,9 @@ In the `fleet` stage, a group's votes had no allowance for the differences betwe
 | 15% | 0, 0, 0, 0 | 0, 0, 0, 0 | 1, 0, 15, 58 | 32, 58, 66, 66 |
 
 The 60 groups overlap, and the increases were added to the sums. The towers of a real region may differ from the others in the same direction, which random groups do not show.
+
+## A promotion that was confirmed too early
+
+Seed 73331 lost a confirmed second wave in a recovery. `promote` had used the confirmation of `publish`, which waits until a quorum stores the generation. For a held
+import that is already true, so the command returned before any hub had its release. The recovery tests had passed because their hubs were faster than the next
+fault. `promote` now waits for its release first.

@@ -17,6 +17,20 @@ THIRD_IDS = ("third-a", "third-b", "third-c")
 @pytest.mark.parametrize("keeps_first_watermark", [False, True])
 @pytest.mark.parametrize("outdated_count", [1, 2, 3])
 def test_tower_does_not_go_back_after_a_second_restore(outdated_count, keeps_first_watermark):
+    check_two_restores(FORMER_IDS[:outdated_count], keeps_first_watermark)
+
+
+@pytest.mark.parametrize("outdated_count", [0, 1])
+def test_former_hub_that_is_now_the_standby_does_not_rely_on_a_core_with_older_settings(outdated_count):
+    check_two_restores(("core", *FORMER_IDS[:outdated_count]), new_standby_id="hub")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node that the restored tower needs knows of the move")
+def test_former_standby_suffices_although_the_core_and_the_former_hub_have_older_settings():
+    check_two_restores(("core", *FORMER_IDS))
+
+
+def check_two_restores(outdated_ids, keeps_first_watermark=False, new_standby_id="new"):
     async def check_restores(cluster):
         def set_fleet(node_ids, fleet):
             for node_id in node_ids:
@@ -32,8 +46,10 @@ def test_tower_does_not_go_back_after_a_second_restore(outdated_count, keeps_fir
             cluster.network.add_node(node_id, cluster._run_machine)
         await asyncio.sleep(60)
         old_files = dict(tower.disk.files)
-        new_fleet = replace(old_fleet, towers=(replace(entry, hub="third", rehome_count=1), other))
-        set_fleet(("core", "tower-0", *STANDBY_IDS, *THIRD_IDS, *FORMER_IDS[outdated_count:]), new_fleet)
+        moved = replace(entry, hub="third", standby_hub=new_standby_id, rehome_count=1)
+        new_fleet = replace(old_fleet, towers=(moved, other))
+        node_ids = "core", "tower-0", *STANDBY_IDS, *THIRD_IDS, *FORMER_IDS
+        set_fleet([key for key in node_ids if key not in outdated_ids], new_fleet)
         await cluster.advance_generations(1, ["tower-0"])
         await asyncio.sleep(5)
         new_files = dict(tower.disk.files)

@@ -105,7 +105,7 @@ block a tower forever after an undone move; the settings' count falls again. The
 to keep the watermark. The cost is one registry read for a starting tower, and a tower that reboots during its move waits for the new settings.
 
 That rule trusts the core's settings, which an old disk can lack. A random test then found a former hub that had become the standby, and so accepted the restored tower as a guest.
-A machine now refuses an activation with a lower count than its own settings list. If only the former standby has the move, the case remains an expected failure.
+A machine now refuses an activation with a lower count than its own settings list. If the core and either former hub lack the move, that hub still accepts it, which remains an expected failure.
 
 At `4338b2d4`, the seed also reported a delta in no generation. That was a consequence: a run stops waiting at its first violation, and the final
 check then ran 1 s before the fold. With the first violation suppressed, all 53 acknowledged deltas were folded.

@@ -6,8 +6,9 @@ import pytest
 from aiohttp.http import HttpRequestParser
 
 from cellcascade.errors import InputError
-from cellcascade.telemetry.http_parser import MAX_HEAD_BYTES, MAX_REQUEST_BYTES, RequestParser
+from cellcascade.telemetry.http_parser import MAX_HEAD_BYTES, RequestParser
 
+CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
 REQUESTS = [
     b"OPTIONS * HTTP/1.1\r\nX-Content-Length: 7\r\n\r\n",
     b"POST / HTTP/1.1\r\ncontent-LENGTH:\t006 \r\n\r\n\r\n\r\nab",
@@ -85,11 +86,28 @@ def test_endless_head_exceeds_the_buffer_limit():
         RequestParser().parse_request(b"POST /" + b"a" * MAX_HEAD_BYTES)
 
 
-def test_endless_chunk_extension_is_not_buffered():
+@pytest.mark.parametrize(
+    ("prefix", "part"), [(b"1;", b"a" * 1024), (b"0\r\n", b"Name: value\r\n" * 80)], ids=["extension", "trailers"]
+)
+def test_endless_chunk_metadata_exceeds_the_limit(prefix, part):
     parser = RequestParser()
-    parser.parse_request(b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;")
-    assert parser.parse_request(b"a" * 2 * MAX_REQUEST_BYTES) == (None, None, b"")
-    assert parser.parse_request(b"\r\nb\r\n0\r\n\r\n")[1] == b"b"
+    parser.parse_request(CHUNKED_HEAD + prefix)
+    with pytest.raises(InputError, match="exceed"):
+        for _ in range(MAX_HEAD_BYTES // len(part) + 2):
+            parser.parse_request(part)
+
+
+def test_limit_of_chunk_metadata_applies_to_each_chunk_and_request():
+    stream = CHUNKED_HEAD + b"1\r\na\r\n" * MAX_HEAD_BYTES + b"0\r\n\r\n" + REQUESTS[3] * MAX_HEAD_BYTES
+    bodies = [body for _, _, body in parse_stream(stream, lambda: 100)]
+    assert bodies == [b"a" * MAX_HEAD_BYTES] + [b""] * MAX_HEAD_BYTES
+
+
+def test_header_count_is_limited_before_the_head_is_complete():
+    data = b"GET / HTTP/1.1\r\n" + b"a:\r\n" * 128
+    assert RequestParser().parse_request(data + b"\r\n")[0].path == "/"
+    with pytest.raises(InputError, match="more than 128 headers"):
+        RequestParser().parse_request(data + b"a:\r\n")
 
 
 def test_oversized_body_is_refused_before_it_arrives():

@@ -17,6 +17,8 @@ from cellcascade.errors import InputError
 MAX_REQUEST_BYTES = 1 << 20
 """Of a body."""
 MAX_HEAD_BYTES, MAX_LINE_BYTES = 32 << 10, 8190
+_MAX_HEADER_COUNT = 128
+"""Each read of an incomplete head parses it again, and 8,000 headers would take 5 ms."""
 _CHUNKED_SLICE_BYTES = 4 << 10
 """One call decodes about this much of a chunked body. A megabyte of tiny chunks would outlast a deadline."""
 _CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
@@ -43,6 +45,8 @@ class RequestParser:
         self._partial_head = b""
         self._body = bytearray()
         self._chunk_parser: httptools.HttpRequestParser | None = None
+        self._metadata_bytes = 0
+        """Of the chunked body, since its last data."""
 
     def parse_request(self, data: bytes) -> tuple[RequestHead | None, bytes | None, bytes]:
         """Return the head and the body of the request that `data` completes, if any, and the unused end of `data`.
@@ -79,12 +83,16 @@ class RequestParser:
             callbacks = SimpleNamespace(on_body=self._body.extend, on_message_complete=self._finish_chunks)
             self._chunk_parser = httptools.HttpRequestParser(callbacks)
             self._chunk_parser.feed_data(_CHUNKED_HEAD)
-        offset = 0
+            self._metadata_bytes = 0
+        offset, previous_body_bytes = 0, len(self._body)
         try:
             while self._chunk_parser and offset < min(len(data), _CHUNKED_SLICE_BYTES):
                 self._chunk_parser.feed_data(data[offset : (offset := data.find(b"\n", offset) + 1 or len(data))])
         except httptools.HttpParserError as error:
             raise InputError(f"invalid chunked body: {error}") from error
+        self._metadata_bytes = self._metadata_bytes + offset if len(self._body) == previous_body_bytes else 0
+        if self._metadata_bytes > MAX_HEAD_BYTES:
+            raise InputError(f"a chunk's extensions or the trailers exceed {MAX_HEAD_BYTES} bytes")
         return data[offset:]
 
     def _finish_chunks(self) -> None:
@@ -96,6 +104,8 @@ def _parse_head(data: bytes) -> RequestHead | None:
     """Return None if `data` is the valid start of a head. Most clients repeat a few heads."""
     if len(data) > MAX_HEAD_BYTES or (len(data) > MAX_LINE_BYTES < max(map(len, data.splitlines()))):
         raise InputError(f"the request's head exceeds {MAX_HEAD_BYTES} bytes, or a line exceeds {MAX_LINE_BYTES}")
+    if data.count(b"\n") > 1 + _MAX_HEADER_COUNT + data.endswith(_HEAD_END):
+        raise InputError(f"the request has more than {_MAX_HEADER_COUNT} headers")
     url, headers, keep_alive_flags = bytearray(), dict[str, str](), list[bool]()
 
     def add_header(name: bytes, value: bytes) -> None:

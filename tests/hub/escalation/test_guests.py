@@ -99,9 +99,10 @@ def test_saturated_guests_keep_to_the_access_budget_and_leave_it_to_home_towers(
     assert goodputs[1] > 0.99 * goodputs[0]
 
 
-def test_traffic_with_both_hubs_shares_the_budget_of_the_tower():
+@pytest.mark.parametrize(("budget_mbps", "row_us"), [(0.5, 5000), (1, 2000)])
+def test_traffic_with_both_hubs_shares_the_budget_of_the_tower(budget_mbps, row_us):
     network = {"tower": {"rate_mbps": 100, "round_trip_ms": 10}}
-    costs, links = SLOW_HUB_COSTS | {"hub_row_us": 2000}, {"links": {"tower_budget_mbps": 1}}
+    costs, links = SLOW_HUB_COSTS | {"hub_row_us": row_us}, {"links": {"tower_budget_mbps": budget_mbps}}
     fleet = create_two_hubs(12, (2000, 0), (1, 1), costs=costs, network=network, fleet=links)
     with keep_machines(fleet, "hub-0-a", "hub-1-a", "hub-1-b", "hub-1-c"):
         tower = fleet.towers["tower-0-0"]

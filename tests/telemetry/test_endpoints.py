@@ -164,8 +164,12 @@ async def test_invalid_request_gets_an_error_and_the_listener_continues(port, da
     assert (await exchange_bytes(port, ECHO_REQUEST)).endswith(b"first")
 
 
-async def test_incomplete_request_is_closed_after_the_idle_timeout(port, monkeypatch):
+@pytest.fixture
+def short_idle_timeout(monkeypatch):
     monkeypatch.setattr(endpoints, "IDLE_TIMEOUT_S", 0.05)
+
+
+async def test_incomplete_request_is_closed_after_the_idle_timeout(short_idle_timeout, port):
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
     with contextlib.closing(writer), contextlib.suppress(ConnectionResetError):
         writer.write(ECHO_REQUEST[:-1])

@@ -87,3 +87,11 @@ DAEMONS
 | A poll interval that ignores the quota | At 0.15 core, wake-ups alone exhausted the quota. Four of six seeds lost rows at a normal load, also before this design | Up to a quarter of the slack: none of six |
 
 Rounding calls to multiples of 12 rows would save about 0.5 ms of 17 on this kernel, and shorten them by a sixth. It was not built for the remaining 2%.
+
+## Limits that outlasted their overload
+
+- Each drop extended the buffer's limit. A worker that ran at a fifth of its speed for 0.5 s set a limit of 16 datagrams, which then dropped 27% of a load that the worker
+  had served whole (real socket, simulated clock, 2,500 datagrams/s, calls of 8 ms), and so never ended. A limit now expires after 0.5 s, and a standing backlog sets a new one.
+  Goodput in a steady overload of 1.3 and 3 times the capacity changed by under 1%.
+- Raising the limit by a quarter at each drop with an empty socket recovered sooner, but cost 9% of the goodput in a mild overload. Raising it only with time to spare left it too small at 3,000 datagrams/s.
+- The rate limit ended only above twice the worker's capacity, but is capped at 65,535 rows/s. A faster worker therefore kept it, and refused backups for good. It now also ends at the cap.

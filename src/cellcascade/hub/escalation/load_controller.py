@@ -154,7 +154,8 @@ class LoadController:
         else:
             limit = _compute_fair_rate(rates, target_rate)
         limit = max(limit, target_rate / max(len(rates), 1), 1)
-        self._rate_limit = 0.0 if limit > 2 * target_rate and load < 1 else min(limit, MAX_RATE_LIMIT)
+        is_released = limit > min(2 * target_rate, MAX_RATE_LIMIT) and load < 1
+        self._rate_limit = 0.0 if is_released else min(limit, MAX_RATE_LIMIT)
 
 
 def _compute_fair_rate(rates: list[float], total_rate: float) -> float:

@@ -14,13 +14,14 @@ from cellcascade.link.sockets import RECEIVE_BUFFER_BYTES
 _SO_MEMINFO, _DROP_COUNT = 55, struct.Struct("32xI")
 BUFFER_BYTES_PER_DATAGRAM = 512
 """The kernel doubles the size of a buffer, and charges about 1 kB for a small datagram."""
-_LIMIT_DURATION_S = 0.2
+_LIMIT_DURATION_S, _MAX_LIMIT_DURATION_S = 0.2, 0.5
+"""Drops extend a limit up to the maximum. One that dates from a slowdown causes drops at any normal load."""
 
 
 class SocketBacklog:
     def __init__(self, udp_socket: socket.socket) -> None:
         self._socket = udp_socket
-        self._limit_end_s = math.inf
+        self._limit_end_s = self._max_limit_end_s = math.inf
         self._dropped_count = 0
         self._set_buffer_size(RECEIVE_BUFFER_BYTES)  # The socket outlasts a worker that has limited it.
 
@@ -34,10 +35,10 @@ class SocketBacklog:
         return count
 
     def limit_buffer(self, datagram_count: int, now_s: float) -> None:
-        """Make the kernel drop arrivals beyond `datagram_count`, until it has dropped none for a while."""
+        """Make the kernel drop arrivals beyond `datagram_count`, until the drops end or the limit expires."""
         if self._limit_end_s == math.inf:
             self._dropped_count = self._read_drop_count()
-        self._limit_end_s = now_s + _LIMIT_DURATION_S
+        self._limit_end_s, self._max_limit_end_s = now_s + _LIMIT_DURATION_S, now_s + _MAX_LIMIT_DURATION_S
         self._set_buffer_size(datagram_count * BUFFER_BYTES_PER_DATAGRAM)
 
     def take_drop_count(self, now_s: float) -> int:
@@ -46,8 +47,8 @@ class SocketBacklog:
             return 0
         previous_count, self._dropped_count = self._dropped_count, self._read_drop_count()
         if self._dropped_count != previous_count:
-            self._limit_end_s = now_s + _LIMIT_DURATION_S
-        elif now_s > self._limit_end_s:
+            self._limit_end_s = min(now_s + _LIMIT_DURATION_S, self._max_limit_end_s)
+        if now_s > self._limit_end_s:
             self._limit_end_s = math.inf
             self._set_buffer_size(RECEIVE_BUFFER_BYTES)
         return (self._dropped_count - previous_count) % 2**32

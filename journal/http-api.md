@@ -106,3 +106,13 @@ The interpreter has 77% of the samples, and the kernel 10%. Reading and decoding
 `tools/measure_tower_peer.py`; the figures are in [the manual](../docs/performance.md#tower). The aim was half of the peer's CPU time, and it is missed. mosec's HTTP server is in Rust, and its Python worker
 sees only a batch of raw rows. Half of its time is less than the tower needs for the same rows through the native socket, with the gate, the escalations and the log.
 With the dense model, a setting of 6 ms gives mosec larger batches than the tower allows itself, and a median latency of 10 to 17 ms against 6.5.
+
+## Requests that stalled the tower
+
+| Request | Stall | Change |
+| --- | --- | --- |
+| 32,768 times the largest float64, a common sentinel | 0.73 s, in msgspec's slow path for such exponents | Numbers with an exponent of 100 or more become 1e99 first: 20 ms. The scan adds 0.6 to 1.4 ms to the 6.5 ms of 1,024 JSON rows, and nothing below 1 KiB |
+| A head of 8,000 headers | 5 ms at each read | At most 128 headers, as with aiohttp |
+| 32,768 floats halfway between two float64 values, such as `1e23`; 250 integers of 4,000 digits | 15 to 42 ms | None |
+
+Refusing the huge numbers outright counted one error instead of one for each row. The standard library decodes them in 16 ms, but accepts booleans.

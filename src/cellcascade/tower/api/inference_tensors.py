@@ -1,6 +1,7 @@
 """Request and response bodies of the Open Inference Protocol (KServe V2), with the binary tensor data extension."""
 
 import math
+import re
 import struct
 from array import array
 from collections.abc import Mapping, Sequence
@@ -22,6 +23,9 @@ MAX_ELEMENT_COUNT = 32 * MAX_ROW_COUNT
 _MAX_JSON_CONTAINER_COUNT = 8 * MAX_ROW_COUNT
 _MAX_JSON_VALUE_COUNT = 2 * MAX_ELEMENT_COUNT
 _MAX_CACHED_HEADER_BYTES = 4096
+_MAX_UNCHECKED_BYTES = 1024
+_HUGE_EXPONENT = re.compile(rb"e\+?0*[1-9]\d\d+")
+_HUGE_NUMBER = re.compile(rb"(?<![\d.])[1-9][\d.]*" + _HUGE_EXPONENT.pattern)
 HEADER_LENGTH_NAME = "Inference-Header-Content-Length"
 DTYPES = {
     f"{name}{8 * size_bytes}": np.dtype(f"<{kind}{size_bytes}")
@@ -185,11 +189,18 @@ def _decode_json_data(tensor: InputTensor) -> NDArray[Any]:
     if tensor.datatype == "BYTES":
         return np.array(msgspec.json.decode(tensor.data, type=list[str]), object)
     if (dtype := DTYPES[tensor.datatype]).kind == "f":
-        values = _get_data_decoder(float, len(tensor.shape)).decode(tensor.data)
+        values = _get_data_decoder(float, len(tensor.shape)).decode(_clamp_huge_numbers(tensor.data))
         if tensor.datatype == "FP32" and values and isinstance(values[0], float):
             return np.frombuffer(array("f", values), dtype)  # Unlike NumPy, this does not warn of an overflow.
         return np.array(values)
     return np.array(_get_data_decoder(int, len(tensor.shape)).decode(tensor.data), dtype)
+
+
+def _clamp_huge_numbers(data: msgspec.Raw) -> msgspec.Raw | bytes:
+    """A tensor of numbers near the largest float64 would take 0.7 s to decode. As a float32, 1e99 is infinite too."""
+    if len(data) > _MAX_UNCHECKED_BYTES and _HUGE_EXPONENT.search(text := bytes(data).lower()):
+        return _HUGE_NUMBER.sub(b"1e99", text)
+    return data
 
 
 @cache

@@ -191,3 +191,9 @@ def test_batch_without_room_for_a_copy_is_retried_just_after_its_usual_delay():
     link.fleet.network.filter_datagram = lambda _, __, datagram: len(datagram) < 400 or next(counter) % 25 > 0
     link.apply_load(800, 2)
     assert link.measure_on_time_share(link.apply_load(800, 6)) > 0.97
+
+
+def test_wide_rows_stay_on_time_under_light_random_loss():
+    link = VirtualLink(feature_count=160, round_trip_ms=18, loss=0.005)
+    link.apply_load(800, 2)
+    assert link.measure_on_time_share(link.apply_load(800, 6)) > 0.995

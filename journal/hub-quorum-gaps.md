@@ -116,3 +116,8 @@ Seed 70877 lost an acknowledged delta. The only hub was destroyed after its fold
 generation, and lost the core before it had copied the withheld branch with that fold. All core disks were then destroyed, so no copy existed anywhere.
 The fault model had counted the site as repaired at its first loaded generation, and an operator had no better signal either. A machine now logs `generations_stored` when it holds every
 generation that the release requires. With fewer than three hubs, the simulation destroys no core disk before that. The seed still loses the core twice afterwards, and passes.
+
+## A move that a restored core has forgotten
+
+The remaining case of two restores needs the core to know that its settings are old. Not built yet: a push with a move would first commit its settings version at a write quorum
+of hubs, as a push that revokes does, and a core with a lower version would confirm no placement. The registry cannot do that, because a recovery loses it, and the new hub may be cut off.

@@ -69,7 +69,7 @@ keeps first transmissions to 64%. **This is a poor trade in quality.** It saves 
 
 Two of three seeds then still missed, at the jump and before the tower had counted two losses. The backlog's limit is now a quarter of the slack instead of half, and one loss enables the retry. Seeds 1 to 4 have 99.92 to 100%.
 
-**256 features and 64 classes together** have 99.65% on daemons. The last level that passes takes 184 bytes a row, which leaves few copies, and the link loses 0.2% of the exchanges.
+**256 features and 64 classes together** have 99.897% on daemons, and 99.65% in a shorter run of one tower. The last level that passes takes 184 bytes a row, which leaves few copies, and the link loses 0.2% of the exchanges.
 
 ## Compatibility
 

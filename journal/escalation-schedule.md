@@ -136,9 +136,27 @@ Halving the fragments gained 3 ms of span during a download, for 12% more CPU, a
 
 Applying these rules on every link made five tests fail. Under an overload or an undetected policer, a copy that is probably late only adds load. They now need a measured loss below 7%.
 
+**The whole scenario did not confirm the score.** `mixed_backhaul` with 150 towers had 99.981% in virtual time, against 99.984% at `d853932` and a target of 99.99%. Loss bursts caused 646 of 701 misses.
+With 5% escalation the share was 99.99%, apart from the fade, and in the avalanche 99.975%. There, two workers at 45% utilization hold a request for 3 ms, and the score had assumed an idle hub and that every timely response has an answer.
+The loss monitor was suspected, but it classified every such link correctly. These are the actual misses of 115,000 rows under that load, at 27 ms with three times as many bursts:
+
+| The middle copy's share of the span; the last one's margin | Misses |
+| --- | --- |
+| The former schedule | 469 |
+| 0.8; 1.5 deviations (shipped) | 446 |
+| 0.95; 1.5 | 810 |
+| 0.8; 3 | 687 |
+| 0.7; 1.5 | 419 |
+| 0.6; 1.5 | 366 |
+| 0.65; 2.5 | 347 |
+
+A burst costs several rows, so each figure varies by about 10%. Under load, two copies that are close together do much worse than the score predicts, and the cause was not found.
+The last two rows are the next thing to try on the whole scenario. They have not been through the tests, and a quarter fewer misses would still give only 99.986%.
+
 **The wait for a batch** is 0.8 ms at a typical tower and 2.6 ms at a busy one, including the tower's model. The 3.5 ms of the [profile](time-profile.md) also contain the time for which an early answer stays unread, which costs no slack.
 
 ### Where a tower's CPU goes
 
 In a profile of `mixed_backhaul` during its download, half of the serving process's samples in Python are the link's: sending rows and copies 21%, receiving 19%, and requesting fragments 11%.
 No function of it has more than 3% to itself. A tower there gets about one request per tick, so the tick saves nothing, and each request, copy and fragment runs with cold caches.
+None of the changes here lowers that, so the target of 8 cores is missed: 15 towers used 1.33 cores, against 1.27 before. Only cheaper steps or a smaller download can.

@@ -84,7 +84,11 @@ The flag was first dismissed, because a model of width 264 still differed with i
 
 In a profile of the tower, the product kernel had 75% of the model's time, at 7 GB/s. The other operators had 13%, and resizing 12%.
 
-`bench hub --model dense-cpu` reached 4,100 to 4,400 rows per CPU-second on the busy Xeon, and mosec with ONNX Runtime 2,600 to 2,900. The model alone computed 96 rows in 11.6 to 17.8 ms,
+A second pair with 10% steal time had 0.81 and 0.57 core, and 919 and 655 misses. It had one and two violations, of a kind that was not recorded; its convergence limit was shortened to 60 s, and a
+delta was still unfolded then. A later run with 70 s had none.
+
+In two runs, `bench hub --model dense-cpu` reached 4,100 to 4,400 rows per CPU-second on the busy Xeon, and mosec with ONNX Runtime 2,400 to 2,900. The earlier commit had 1,800 just before the second,
+but with far more steal time, so the gain of the whole hub is not established. The model alone computed 96 rows in 11.6 to 17.8 ms,
 depending on the minute, and the product kernel had 73% of that. So 7,000 needs an idle host, and removing every other operator would gain a third.
 
 **Without VNNI, LiteRT loses.** Beside the earlier commit on such an EPYC, with 9% steal time, both towers saturated their core, and missed 5.3 and 6.8% against 2.5 and 2.7%. The hub had 790 and 990 rows per
@@ -128,3 +132,8 @@ take the cores of the generation in service.
 Three runs on the EPYC without VNNI had 0 to 3.4% on time: a row takes 2 ms there. One of them used so little CPU that its workers had probably stayed on one thread. Both of their timings
 would have exceeded 18 ms, and 0 rows/s did not beat 0; durations now decide that case. A run on the Xeon had 6%, with calls of 23 ms on 3.5 cores. The lab had silently not reserved the
 hubs' CPUs, because they could take only half of the machine, and other work preempted the threads.
+
+With reserved CPUs on the nearly idle Xeon, one run had 76, 49, 59 and 30% on time at 1,250, 2,000, 3,000 and 6,000 rows/s, and answered up to 1,770 rows/s on time. A call of up to 16 rows took 17 ms on
+each of the three machines, and 9.3 ms when one ran alone a minute later. That is 89 GB/s together, against the 135 that the target needs, so the host's shared memory is the limit.
+`plan` predicted 3,800 rows/s from the timing of one machine, and so missed this run by far. It predicted 21 hub cores, against 19. Neither the target nor the prediction has been checked on three real machines.
+Only fewer bytes would help on one host, and 4-bit weights change too many actions.

@@ -70,7 +70,34 @@ Datagrams per second that one worker answers within 40 ms, on loopback from four
 | 80,000 | 0 | 28,600 | 63,700, 46,800 |
 | 120,000 | 0 | 28,100 | 48,400, 49,200 |
 
-DAEMONS
+## Results on daemons
+
+Single runs unless a cell has several, with under 1% steal time. Goodput is a share of the model's own rate. The new code includes other changes since 0.4.3.
+
+| Case | 0.4.3 | New |
+| --- | --- | --- |
+| `avalanche_overload`, 32 EPYC cores that compute 3,600 rows/s: goodput, worst fair share, on time afterwards | 52%, 69%, 58% | 80%, 78%, 90% |
+| The same with 150 recurrent steps, for the 8,000 rows/s that the scenario assumes | | 79%, 83%, 99.87% |
+| `memory_bound_overload` | 70%, 86%, 99.7% | 74%, 84%, 95.5% |
+| One worker of 10,000 rows/s is cut to 0.25 core, 8 Xeon CPUs: rows/s in the first second | 1,365, 907, 725 | 578, 868, 962 |
+| Rows/s in the next 7 s | 1,194, 1,157, 994 | 1,428, 1,160, 1,156 |
+| On time from 1 s after the CPU returns | 93.6, 95.8, 89.4% | 99.92, 99.99, 99.97% |
+| `overload_on_unequal_links` for 22 s: all towers; the light ones at 32 ms | 35.8%; 92.9% | 47.7%; 95.2% |
+| `hub_io_overload` for 15 s with 0.15 core, from 5 s | 86.1% | 90.5% |
+
+With 0.25 core, the worker's thread got 23% of a CPU, and I/O and the fixed cost took about 6.5 points of that. The floor is thus about 1,600 rows/s, where
+a quarter of the model's rate is 2,500. The quota also stops calls at random, so their margin grows to 120%, and they are short.
+The first second is no better than before, because the cost estimate needs eight calls to grow fourfold.
+
+Two results are worse than 0.4.3, and their causes are not known:
+
+- `memory_bound_overload` had 95.5% on time after the overload. In virtual time, the old and the new control both have 99.6 to 99.9% in that phase, also if full calls end as soon as the limit restricts no tower.
+  A second pair of runs had stalls of over 1 s, and shows nothing.
+- `bench hub` gives 1.5 and 1.3 times mosec, against 2.2 and 2.0 for 0.4.3 in the adjacent run. A worker alone, at 12,000 datagrams/s, takes within 3% of its former time with this design, and 3 to 18% more with all later changes.
+  So most of the loss is at higher rates or elsewhere in the daemons. The first suspect is the overlap of I/O and calls, which starts when a worker stops accepting backups.
+
+What remains: with a fixed cost of 8 ms and an overload of I/O, the load stays below 70%, so the worker drops datagrams without setting a limit. The rows of a request
+that gets only its leading ones do not count as shed.
 
 ## What failed
 

@@ -94,7 +94,8 @@ Two results are worse than 0.4.3, and their causes are not known:
 - `memory_bound_overload` had 95.5% on time after the overload. In virtual time, the old and the new control both have 99.6 to 99.9% in that phase, also if full calls end as soon as the limit restricts no tower.
   A second pair of runs had stalls of over 1 s, and shows nothing.
 - `bench hub` gives 1.5 and 1.3 times mosec, against 2.2 and 2.0 for 0.4.3 in the adjacent run. A worker alone, at 12,000 datagrams/s, takes within 3% of its former time with this design, and 3 to 18% more with all later changes.
-  So most of the loss is at higher rates or elsewhere in the daemons. The first suspect is the overlap of I/O and calls, which starts when a worker stops accepting backups.
+  So most of the loss is at higher rates or elsewhere in the daemons. The first suspect was the overlap of I/O and calls, which starts when a worker stops accepting backups.
+  With it enabled, a worker alone at 16,000 to 18,000 datagrams/s on one Xeon CPU is within 6% of 0.4.3. The control processes were not measured.
 
 What remains: with a fixed cost of 8 ms and an overload of I/O, the load stays below 70%, so the worker drops datagrams without setting a limit. The rows of a request
 that gets only its leading ones do not count as shed.

@@ -307,5 +307,14 @@ VIOLATED_PROMISES = {
     remove_catch_up: "staleness",
     remove_generation_pin: "generation_match",
 }
-CATCHING_SEEDS = {remove_resumed_waves: 2, remove_move_record: 2, remove_branch_retention: 1, remove_guest_registry: 2}
+CATCHING_SEEDS = {
+    remove_resumed_waves: 2,
+    remove_branch_retention: 14,
+    remove_revocation_confirmation: 8,
+    remove_refill: 2,
+    remove_unmerged_releases: 12,
+    remove_guest_registry: 2,
+    remove_move_record: 7,
+    remove_catch_up: 1,
+}
 """The seed to try first, if not 0. Any change of timing can outdate it, and the test then searches."""

@@ -18,3 +18,9 @@ It checks answers, generations and deltas, but not the on-time share, which depe
 
 **A wrong guess.** The fixture of 0.4.3 first lost the delta in its tower's outbox as `stale`. Unpacking changes the watermark's change time, so the core took it
 for a restored copy and recovered. An upgrade copies nothing, so the test deletes the file that records that time.
+
+## Polls that the old leader never saw
+
+One rolling upgrade failed: a rollback on the remaining site of 0.4.3 took effect, but exited with `no hub is connected`. All hubs had come to prefer the upgraded
+site, and the old one confirms a command only from polls that reach it. An upgraded site now refuses polls while the other one runs 0.4.3. In that
+window, a hub that reaches only the upgraded site gets no new release.

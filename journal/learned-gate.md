@@ -109,3 +109,9 @@ wakes with cold caches, and the gate took 11% of its CPU time.
 | 128 | 137 µs | 306 µs |
 
 The loop is now the only implementation, and the array methods call it.
+
+## A calibration that made the gate worse
+
+`publish --schema --calibration-rows` with 500 exported rows of each type was refused in one run of seven: the same models cost 21% more. The calibration had dropped a scorer
+that 10,000 rows had fitted, and could not fit another (10.3% errors instead of 8.7). Keeping the scorer gave 9.4%, because the new threshold escalated 3.6% instead of 5.4%.
+A gate that keeps its scorer now also keeps its threshold, unless the rows contradict its share by three standard errors.

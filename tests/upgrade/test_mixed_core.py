@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cellcascade.core.store.state_codec import encode_state
 from cellcascade.generation.manifest import FLEET_FORMAT
+from cellcascade.generation.messages import POLL_CORE, CorePoll
 from cellcascade.generation.quorum import STORE_RECORDS
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import RetryLaterError
@@ -162,3 +163,15 @@ async def test_a_site_of_the_earlier_release_gets_the_threshold_that_applies_wit
 
     (gate,) = core.get_snapshot().manifests[number].gates
     assert (gate.deferral, gate.scorer, gate.threshold) == (None, b"", 0.0625)
+
+
+@run_on_core()
+async def test_upgraded_site_leaves_the_polls_to_the_site_of_the_earlier_release(core, monkeypatch):
+    older_ids = await downgrade_nodes(core, monkeypatch, "west")
+    call_method = core.nodes[MACHINE_IDS[0]].call_method
+    with pytest.raises(RetryLaterError, match="earlier release"):
+        await call_method("east", POLL_CORE, CorePoll(None))
+
+    older_ids.clear()
+    await asyncio.sleep(30)
+    assert (await call_method("east", POLL_CORE, CorePoll(None))).release

@@ -23,9 +23,12 @@ def add_release_handlers(
     client: QuorumClient,
     keyring: Keyring,
     is_outdated: Callable[[], bool],
+    can_lead: Callable[[], bool],
 ) -> None:
     async def handle_poll(peer: Peer, poll: CorePoll) -> CoreRelease:
         snapshot = await replica.read_snapshot()
+        if not can_lead():  # A site of release 0.4.3 confirms a command only from the polls that it receives itself.
+            raise RetryLaterError("the other site may run an earlier release, and then leads")
         if is_outdated():
             raise RetryLaterError("the core is comparing its state with the hubs")
         if poll.release and poll.release != snapshot.signed_release:

@@ -68,7 +68,7 @@ class CoreService:
             client.advise_hub_upgrade = gate.advise_hub_upgrade
             writer = QuorumWriter(context, router, replica, leadership, client, keyring)
             coordinator = RecoveryCoordinator(context, transport, router, replica, leadership, client, writer, keyring)
-            add_release_handlers(context, router, replica, client, keyring, coordinator.is_outdated)
+            add_release_handlers(context, router, replica, client, keyring, coordinator.is_outdated, gate.can_lead)
             add_archive_handlers(context, router, replica, keyring)
             add_relay_handlers(context, transport, router)
             BackupService(context, router, replica, leadership, coordinator, keyring)

@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 from collections.abc import Callable, Collection, Sequence
 from typing import NamedTuple
 
@@ -164,12 +165,35 @@ def calibrate_pair(
     fixed_types = [item for item in kept_types if item not in rows.decision_types]
     _check_calibration_rows(rows, pair, fixed_types)
     tower, hub = (fit_adapter_scaling(model, rows.features) for model in (pair.tower, pair.hub))
-    weighted = create_weighted_gates(ModelPair(tower, hub, pair.gates), rows)
+    weighted = [  # A few hundred rows cannot fit new scorers, so the pair's own stay unless the rows show better ones.
+        msgspec.structs.replace(new, scorer=old.scorer, deferral=old.deferral)
+        for old, new in zip(pair.gates, create_weighted_gates(ModelPair(tower, hub, pair.gates), rows), strict=True)
+    ]
     fitted = calibrate_gates(tower, hub, rows, settings.escalation_share, None, weighted, MIN_CALIBRATION_ROWS)
+    fitted = _keep_confirmed_selections(pair, fitted, rows, settings.escalation_share)
     fitted = attach_fallback_models(ModelPair(tower, hub, fitted), rows).gates
     fitted = add_calibration_profiles(fitted, pair.schema, rows)
     gates = (old if old.decision_type in fixed_types else new for old, new in zip(pair.gates, fitted, strict=True))
     return ModelPair(tower, hub, tuple(gates))
+
+
+def _keep_confirmed_selections(
+    pair: ModelPair, fitted: tuple[Gate, ...], rows: LabelledRows, escalation_share: float
+) -> tuple[Gate, ...]:
+    """A gate that keeps its scorer also keeps its threshold, if its share of `rows` is within three standard errors.
+
+    A new threshold from 500 rows misses a share of 5% by about a fifth.
+    """
+    gates, is_escalated = [], PairAnswers(pair, rows).is_escalated
+    for old, new in zip(pair.gates, fitted, strict=True):
+        flags = is_escalated[rows.decision_types == old.decision_type]
+        if old.scorer and old.scorer == new.scorer and len(flags):
+            limit = 3 * math.sqrt(escalation_share * (1 - escalation_share) / len(flags))
+            if abs(flags.mean() - escalation_share) <= limit:
+                selection = {name: getattr(old, name) for name in ("threshold", "tower_temperature", "deferral")}
+                new = msgspec.structs.replace(new, **selection)
+        gates.append(new)
+    return tuple(gates)
 
 
 def check_predictive_power(pair: ModelPair, rows: LabelledRows) -> None:

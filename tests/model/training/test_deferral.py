@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from cellcascade.config.learning import LearningSettings
 from cellcascade.errors import InputError
 from cellcascade.model.format.tensors import attach_schema
 from cellcascade.model.serving.gate import ConfidenceGate
@@ -13,6 +14,7 @@ from cellcascade.model.training.calibration import calibrate_gates
 from cellcascade.model.training.evaluation import PairAnswers
 from cellcascade.model.training.pair import check_model_pair
 from cellcascade.model.training.savings import summarize_savings
+from tests.model import synthetic
 from tests.model.synthetic import draw_rows, get_trained_pair
 
 COSTS = ((0.0, 1.0), (5.0, 0.0))
@@ -123,3 +125,13 @@ def test_content_hash_covers_the_rule_and_is_unchanged_without_one():
     gate = Gate(DecisionType.HANDOFF, 0.1, 1.0, 2.0)
     assert gate.list_hashed_fields() == [DecisionType.HANDOFF, 0.1, 1.0, 2.0]
     assert replace(gate, deferral=RULE).list_hashed_fields()[-1] == RULE
+
+
+@pytest.mark.parametrize(("share", "keeps_threshold"), [(0.05, True), (0.2, False)])
+def test_calibration_on_few_rows_keeps_a_fitted_selection_unless_its_share_is_wrong(share, keeps_threshold):
+    pair = synthetic.get_trained_pair()
+
+    gate = calibrate_pair(pair, synthetic.draw_rows(1000, seed=3), LearningSettings(escalation_share=share)).gates[0]
+
+    assert gate.scorer and gate.scorer == pair.gates[0].scorer
+    assert (gate.threshold == pair.gates[0].threshold) == keeps_threshold

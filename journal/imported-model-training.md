@@ -27,4 +27,4 @@ first remedy divided the rate by the inputs' mean squared norm above 256. By cal
 large when all rows point the same way, and it needlessly slows wide, whitened layers. The rate is now limited to 4
 divided by the Frobenius norm of the batch's Gram matrix, which bounds the curvature. On a synthetic task it left the
 32-wide model unchanged and cost the 256-wide model 0.011 in log loss after 2,000 steps. That bound ignores the later
-layers, so imported models have [a second limit](bug-unscaled-model-rounds-rejected.md).
+layers, so imported models have [a second limit](bugs/unscaled-model-rounds-rejected.md).

@@ -16,7 +16,7 @@ Only the last was built.
 | Keep each tower's last few boots | A hub that is cut off, or a re-homed tower's former hub, may hold unfolded deltas of older boots |
 | Expire after a fixed number of generations | The same deltas, after a longer outage, are either lost or folded twice |
 | One horizon for the fleet | One hub that never starts would stop all expiry |
-| One horizon per hub, which [two of its machines](bug-horizon-needs-three-machines.md) can raise | Chosen |
+| One horizon per hub, which [two of its machines](bugs/horizon-needs-three-machines.md) can raise | Chosen |
 
 A tower that repeats a delta from below the horizon gets `expired`, not `stale`: the delta may have been folded, and a
 refusal promises that it never is.

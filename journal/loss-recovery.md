@@ -83,7 +83,7 @@ The cells give the on-time share in % and the download's kB/s:
 | 38 ms, 50 | 86.73, 131 | 96.38, 134 | 98.99, 138 | 99.60, 134 |
 | 38 ms, 300 | 97.20, 52 | 99.15, 46 | 99.95, 46 | 99.90, 49 |
 
-Without stalls, the chosen limit changed neither figure. A tower without escalations sets [a higher limit](bug-stalled-download-delays-first-row.md).
+Without stalls, the chosen limit changed neither figure. A tower without escalations sets [a higher limit](bugs/stalled-download-delays-first-row.md).
 Replaying the requests' original spacing was considered, but its timers fire together after the next stall.
 
 The other misses of `dense_models` are hub queues around a release. The loading thread was suspected, but calls took 6.5 ms with and without

@@ -195,7 +195,9 @@ async def test_rebooted_hub_acknowledges_deltas_until_the_operator_deletes_an_un
     assert not any(node.context.conditions for node in nodes)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unreadable-verdicts-replaced-by-old-disk.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/unreadable-verdicts-replaced-by-old-disk.md"
+)
 @run_on_cluster
 async def test_machines_recover_from_an_unreadable_table_while_a_peer_has_rebooted_without_a_watermark(cluster):
     _, (a, b, _) = await save_unsubmitted_delta(cluster)

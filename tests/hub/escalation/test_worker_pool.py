@@ -244,7 +244,7 @@ async def test_released_generation_and_one_whose_worker_is_killed_stay_in_servic
         assert not any(report.error for report in (await hub.crash_worker(manifests, max(numbers))).values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-crashing-call-ends-other-generations.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/crashing-call-ends-other-generations.md")
 async def test_crash_in_a_call_of_the_released_generation_ends_no_process_that_serves_another(hub):
     released, other, hub.released = hub.save_generation(16), hub.save_generation(1), 16
     await hub.pool.set_generations([other])

@@ -27,7 +27,7 @@ def test_download_makes_no_escalation_late_on_a_slow_uplink(rows_per_s, round_tr
 
 
 LOW_RATE_ESTIMATE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-slotted-uplink-slows-download.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/slotted-uplink-slows-download.md"
 )
 
 

@@ -1,54 +1,0 @@
-# A re-homed tower that was restored from an image served an older generation
-
-Found by a model that tested restores. A tower moved to another hub, served generation 2 there, and was restored from an image
-from before the move. It served generation 1 until it had downloaded generation 2.
-
-**Cause.** The former hub lists a moving tower until a later push, so it kept its activation record. It compared that record's
-`rehome_count` only with the one that the tower sent, and the restored tower sent the old one.
-
-**Fix.** A machine withholds and deletes a record whose count is below that in its own settings. The deletion also covers a move
-that is reverted. The tower then takes its bound from a release that the core has confirmed, or from its new hub.
-A tower that reboots without a watermark during its move therefore needs the core, also at its former hub.
-
-## A move by a copied file
-
-The former hub's settings never show such a move. On daemons, the tower activated 1, 2, and after the restore 1 again.
-
-**Fix.** The core passes the move on. Each hub machine reports the `rehome_count` of its towers to both sites, and the response names
-those that are listed with a higher count anywhere. Three rules close the races:
-
-| Rule | Without it |
-| --- | --- |
-| A machine asks again before it gives a tower its record | A former hub that was down answers before it has heard of the move |
-| It withholds the record unless the site has reports, under 25 s old, from two machines of every other hub | A restarted site has forgotten the move, and the new hub is absent |
-| The new hub records no activation until both sites have acknowledged the move, or its earlier reports have expired | A report from before the move still rules it out |
-
-**Cost.** One small call per machine and site every 10 s, and up to five a second while a tower of that hub has a record and serves nothing.
-While another hub is absent, or it or the core runs an earlier release, a tower without a watermark waits for its current target instead of resuming an older generation.
-Without the core, it waits until the hub has been cut off, or running, for 2.5 s. While a site is unreachable, a moved tower's
-activation can wait for 31 s. Nothing changes on the decision path. Time from a reboot to the first activation, in three seeds of virtual time:
-
-| The tower's target | All hubs report | Another hub is absent, or the core lacks the call |
-| --- | --- | --- |
-| Is on its disk, also below the head in a trial or pause | 0.1 s | 0.8 to 1.2 s |
-| Is still being downloaded | 0.1 s | 38 to 41 s |
-| Cannot be installed | Not measured; it resumes its generation | Until a rollback, another release, or the other hub's return or removal |
-
-The last wait has no timeout, because serving after one would be the wrong answer again.
-The first form of this fix [held polls for too long](bug-long-round-trip-reboot-stays-not-ready.md); that file has the later times.
-
-**Open.** The former hub is cut off from the core when the restored tower calls, and has not heard of the move before. That holds for
-a push that it missed too. Take two histories in which that hub loses the core at the same time. In one, the tower is switched off. In the other, it
-moves, activates a newer generation, and is restored. When it starts, it and the hub have the same files and messages in both, so they
-act alike. Each way out breaks something else:
-
-| Option | Result |
-| --- | --- |
-| Never serve from records without the core | Every tower without a persistent watermark stays `not_ready` after a regional power loss, until the uplink returns |
-| The moved tower activates nothing until its former hub has acknowledged the move | A tower that was moved because its hub is unreachable never converges, and gets no rollback |
-| Records expire, and a moved tower waits for that time | The first option for each longer outage. It also needs a clock that is right across a reboot |
-
-A tower with a `watermark_directory` that is not restored has its own bound.
-
-**Test.** `tests/tower/generations/test_move_by_copied_file.py` and `test_restore_after_move.py`. The open case now needs a forced move
-([hub-moves.md](hub-moves.md)).

@@ -1,0 +1,309 @@
+# Notes on bugs
+
+Each note gives a bug's cause, and the cost of its fix.
+
+- [One absent hub blocks a recovering core (open)](absent-hub-blocks-recovery.md)
+- [`add-tower` failed on a fleet file without a final newline](add-tower-without-final-newline.md)
+- [An added class dropped the class names and action costs](added-class-drops-names.md)
+- [An import with another feature count ended a hub machine](added-feature-ends-hub-machine.md)
+- [An added feature replaced an existing default](added-feature-replaces-default.md)
+- [A site that was added to the core got no reports](added-site-gets-no-reports.md)
+- [A constant logit mask stopped learning](additive-mask-stops-learning.md)
+- [A generation without its receipt was deleted unarchived after an archive outage](archive-outage-drops-generation.md)
+- [The asyncio client timed out forever in a second event loop](async-client-second-loop.md)
+- [The asyncio client raised `TimeoutError` although it held an answer](async-timeout-discards-fallback.md)
+- [An avalanche rolled back a healthy import on towers that had no replay](avalanche-after-restart-rejects-import.md)
+- [An avalanche rolled back a healthy import on towers without earlier requests](avalanche-without-replay-rejects-import.md)
+- [The core waited for its third node, and then deleted that node's newer data](awaited-third-node-discarded.md)
+- [`backup` wrote nothing while the core lacked its samples](backup-needs-lost-samples.md)
+- [`backup` wrote nothing while a running site lacked its manifest list or ledger](backup-needs-lost-state-blobs.md)
+- [A backup made a failed import healthy once its manifest was pruned](backup-revives-pruned-import.md)
+- [Behind an MTU black hole, a tower got no new session](black-hole-blocks-key-exchange.md)
+- [Acknowledged deltas expired with their branch](branches-expire-with-deltas.md)
+- [The C client's largest timeout overflowed](c-timeout-overflows.md)
+- [A canary reached the whole fleet](canary-admits-whole-fleet.md)
+- [A rolled-back canary's pending delta was folded into the restored weights](canary-delta-enters-restored-weights.md)
+- [An import that canaries served vanished with the core's disks](canary-import-lost-in-recovery.md)
+- [An import with another class or feature skipped the comparison with the current pair](changed-schema-skips-comparison.md)
+- [The chaos scenario published a model that the core had to refuse](chaos-import-ignores-drift.md)
+- [A chaos run that misses `rollback_count`](chaos-rollback-count.md)
+- [An unreadable blob on the leader stopped all rounds](child-hides-unreadable-blob.md)
+- [A class that the tower model cannot predict broke the class-order check](class-order-beside-an-unpredictable-class.md)
+- [Failed requests and HTTP fallbacks were not counted](client-failures-not-counted.md)
+- [Clients could delete a tower's watermark](clients-can-delete-watermark.md)
+- [Closed HTTP connections evicted an open one](closed-connections-evict-open-one.md)
+- [A local user without access could post outcomes from a socket that it then closed](closed-socket-passes-outcome-access.md)
+- [Three core nodes dissolved each other's new clusters](cluster-rebuild-livelock.md)
+- [A hub machine logged `damaged_blobs_deleted` without a disk fault](collected-blob-counted-as-damaged.md)
+- [A rollback that exited with 0 was lost with the core's disks](command-confirmed-without-hub.md)
+- [A schema that was accepted as compatible failed every request](compatible-schema-breaks-clients.md)
+- [Two backups into one directory could not be restored](concurrent-backups.md)
+- [A later push reverted an interrupted push that every node had confirmed](confirmed-push-reverted-later.md)
+- [Nodes confirmed settings that they did not apply](confirmed-settings-not-applied.md)
+- [A copied hub file cut off a tower that was moved while it was offline](copied-file-drops-moving-tower.md)
+- [`certificate_not_installed` stayed after the credentials were copied](copied-key-keeps-condition.md)
+- [The core evaluated imports and small rounds in its own process](core-evaluates-models-in-process.md)
+- [The core repeated a crashed child's work in its own process](crashed-fold-repeated-in-core.md)
+- [A model that crashed during a call kept ending the other generations](crashing-call-ends-other-generations.md)
+- [A dead machine's last report kept deleting a tower's activation record](dead-machine-keeps-reporting-a-move.md)
+- [A dead site delayed a rollback by more than 15 s](dead-site-delays-rollback.md)
+- [A tower logged a traceback after a clock step of 1,300 hours](deadline-overflow.md)
+- [Declared classes renamed a classifier's own classes](declared-classes-relabel.md)
+- [A declared kind applied softmax twice to the other model](declared-kind-squashes-probabilities.md)
+- [One short row closed a connection with a declared schema](declared-width-closes-connection.md)
+- [A bad hub model that was published twice was rolled back to itself](deferred-rollback-restores-bad-import.md)
+- [`delta show` said `archived` for a branch that no archive held](deleted-branch-shown-as-archived.md)
+- [A delta was in two retained generations after a core loss](delta-in-two-generations.md)
+- [Copies and descendants of an unhealthy import were healthy](descendants-of-unhealthy-import-healthy.md)
+- [Replacing the core's disks one at a time dropped a queued import](disk-replacement-drops-queued-import.md)
+- [A download made escalations late on a slow uplink](download-fills-slow-uplink.md)
+- [A machine with a lost disk ended the hold of deltas, and one was folded twice](emptied-machine-ends-delta-hold.md)
+- [A hub machine with a lost disk ended a recovery, and a confirmed command was lost](emptied-machine-loses-command.md)
+- [A fold into an import with an empty ledger still replaced the tip](empty-ledger-replaces-tip.md)
+- [An empty line or `OPTIONS *` made the next HTTP request a fallback](empty-line-ages-next-http-request.md)
+- [`restore` succeeded without a generation](empty-restore-succeeds.md)
+- [An empty tower waited although its hub served its last generation](empty-tower-awaits-hub-download.md)
+- [`evaluate` ignored options for a generation](evaluate-ignores-options.md)
+- [An example row disabled the class-order and precision checks](example-row-replaces-probe-rows.md)
+- [`exclude` undid the commands that only that hub had stored](excluded-hub-commands-undone.md)
+- [An expired manifest hid that a ledger descends from release 0.2](expired-manifest-hides-inexact-ledger.md)
+- [`export` failed at a restart of the core, and `restore` gave up during its recovery](export-does-not-retry.md)
+- [Deltas expired if an export was published before its generation returned](export-published-before-return.md)
+- [A `publish` that did not fit filled the core's disks for good](failed-publish-fills-disk.md)
+- [A failing archive lost generations and stopped blob repair](failing-archive.md)
+- [A `rollback` whose attempts failed slowly did not return](failing-rollback-never-returns.md)
+- [Simulation seeds that failed](failing-simulation-seeds.md)
+- [The fallback to a missed rollback kept a tower from a target that fitted](fallback-blocks-target.md)
+- [A rebooted full tower activated a rolled-back generation that it had never run](fallback-serves-rolled-back.md)
+- [An export that was no better than a constant was served](faulty-export-served.md)
+- [Naming the classes dropped their action costs](first-class-names-drop-costs.md)
+- [The first import was not validated](first-import-not-validated.md)
+- [The first tower with traffic could fail a trial alone](first-tower-fails-trial-alone.md)
+- [A flat row reached the wrong inputs](flat-row-wrong-inputs.md)
+- [float16 was not checked on the fleet's rows](float16-unchecked.md)
+- [`rollback --to` released another deployment's archived models](foreign-archive-released.md)
+- [`backup` and `fleet migrate` deleted the operator's files](foreign-files-deleted.md)
+- [A forest failed on the rows on which all trees agree](forest-fails-on-unanimous-rows.md)
+- [A forest's action differed from its label on tied votes](forest-tie-differs-from-label.md)
+- [Nodes forgot revocations](forgotten-revocations.md)
+- [An old backup or disk pinned a generation again](forgotten-unpin.md)
+- [A forked client returned another process's decisions](fork-swaps-answers.md)
+- [`status` listed no problem while the only site's disk was full](full-core-disk-unreported.md)
+- [Two full hub disks kept a rollback from healthy towers](full-hub-disks-block-rollback.md)
+- [A node got no generation through a parent with a full disk](full-parent-serves-no-generation.md)
+- [A site with a full disk took the lead from one that could write](full-site-takes-the-lead.md)
+- [A tower with a full disk deleted its previous model, and then could not roll back](full-tower-deletes-rollback-weights.md)
+- [A full tower did not activate a rollback that a later generation had followed](full-tower-misses-rollback.md)
+- [A full watermark disk stopped a restored core node at its start](full-watermark-disk-stops-core.md)
+- [`generations` sometimes listed no released row, and no old pin](generations-lists-no-release.md)
+- [A GPU hub did not mark an integer divisor of 0](gpu-integer-divisor-of-zero.md)
+- [A core that grew to three nodes dropped the generations of its first site](growing-core-drops-generations.md)
+- [A client that closed its sending side lost its unread decisions](half-close-loses-decisions.md)
+- [A hanging archive blocked rollbacks and commits](hanging-archive.md)
+- [Ledgers grew while one hub machine was down](horizon-needs-three-machines.md)
+- [An HTTP client that closed its sending side got no response](http-half-close-loses-responses.md)
+- [Hub machines copied two generations for ever, and deltas waited](hub-copies-superseded-generation-repeatedly.md)
+- [An import of a hub model cost deltas and backups after a core loss](hub-model-import-loses-deltas.md)
+- [A push removed a hub with unfolded deltas](hub-removal-loses-deltas.md)
+- [A hub could not be removed after a tower had missed its move](hub-removal-refused-after-late-move.md)
+- [A bad import was compared with itself](import-compared-with-itself.md)
+- [An import could wait without being in the queue](import-waits-outside-queue.md)
+- [`backup` succeeded without a lost generation](incomplete-backup-succeeds.md)
+- [After an upgrade from 0.2, a recovery dropped the only generations with some deltas](inexact-ledger-drops-deltas.md)
+- [One row ended the process that evaluated it](integer-division-ends-process.md)
+- [An interrupted rotation left certificates that `revoke` did not know](interrupted-rotation-hides-certificates.md)
+- [After a jump of numbers, hubs took new deltas for old ones](jump-counts-as-delta-age.md)
+- [A brief memory shortage refused an import](killed-child-counts-as-crash.md)
+- [A large export failed because of a file in the working directory](large-export-fails.md)
+- [A large HTTP request was labelled `local` after any wait](large-http-request-labelled-local.md)
+- [One large request made other clients late](large-request-delays-others.md)
+- [A small budget between the sites stopped learning once the state had grown](large-state-on-a-small-core-budget.md)
+- [The fallback of a stalled tower is late](late-fallback-of-a-stalled-tower.md)
+- [A late HTTP answer was labelled `local`](late-http-answer-labelled-local.md)
+- [A later import with the same fault was healthy, and ended `import_suspect`](later-import-ends-suspicion.md)
+- [Learned generations were worse than their parents](learned-generation-worse-than-parent.md)
+- [Any local user could train the model over HTTP](local-user-posts-outcomes.md)
+- [A tower with a round trip above 750 ms got no generation](long-round-trip-never-syncs.md)
+- [A rebooted tower with a long round trip stayed `not_ready` while the core or another hub was absent](long-round-trip-reboot-stays-not-ready.md)
+- [Tests whose limits had been loosened](loosened-escalation-tests.md)
+- [A generation that three core nodes had lost blocked `backup` and `rollback`](lost-generation-blocks-backup.md)
+- [A lost ledger blocked the import of its generation's export](lost-ledger-blocks-publish.md)
+- [A lost patch kept a branch out of the archive, and stopped learning](lost-patch-blocks-archive.md)
+- [One corrupt receipt made `delta show` fail for all older deltas](lost-receipt-hides-deltas.md)
+- [Lost samples blocked `publish`](lost-samples-block-publish.md)
+- [After a core loss, trusted rows were read in their old order](lost-trusted-schema-misorders-rows.md)
+- [A recovering core read manifests without pacing](manifest-reads-not-paced.md)
+- [A classifier with 128 classes was refused as random](many-classes-refused.md)
+- [A logit mask of -1e9 disabled verification](masked-class-disables-verification.md)
+- [Models that mask classes with -inf never escalated](masked-logits-never-escalate.md)
+- [A missed push replaced a copied certificate by an expired one](missed-push-installs-old-certificate.md)
+- [A hub that lacked one manifest reported no release, and confirmed commands were lost](missing-manifest-hides-release.md)
+- [A published model read a file from each process's working directory](model-reads-outside-file.md)
+- [A model that is undefined on [0, 1) was refused](model-undefined-on-synthetic-rows.md)
+- [A late verdict raised no alert, and the scrape targets were never updated](monitoring-files.md)
+- [Behind an MTU black hole, a hub got nothing from the core](mtu-black-hole-blocks-core-links.md)
+- [A request without an issue time counted from its read](native-arrival-is-read-time.md)
+- [A witness whose etcd could not start kept both sites without a quorum](nearly-full-witness-blocks-quorum.md)
+- [One datagram ended a hub worker](nested-escalation-ends-worker.md)
+- [Two documented procedures left the fleet stuck](new-deployment-on-old-disks.md)
+- [No machine took over submission in a hub that reached only the follower](no-takeover-through-follower.md)
+- [One generation number got two contents](number-issued-twice.md)
+- [Integer labels were read as class names](object-labels-read-as-names.md)
+- [After an upgrade, `revoke` from an old `authority/` missed the node's certificate](old-authority-after-upgrade.md)
+- [After an upgrade, an old backup paused releases again](old-backup-repeats-pause.md)
+- [An old core disk or a backup made a failed import healthy again](old-disk-forgets-rejection.md)
+- [An old core disk brought back old verdicts, and later generations had none](old-disk-keeps-old-verdicts.md)
+- [After an old core disk, a rejection restored an old baseline](old-disk-restores-stale-baseline.md)
+- [An old core disk brought back the samples that a rollback had discarded](old-disk-revives-samples.md)
+- [A site of 0.3.0 exits when an upgraded site commits](old-site-exits-during-upgrade.md)
+- [A recovery made a generation of release 0.2 a tip, and learning stopped](old-tip-stops-learning.md)
+- [One of two towers could hide a worse import](one-of-two-towers-hides-worse-import.md)
+- [One of two towers could pass a bad hub model](one-of-two-towers-passes-bad-hub-model.md)
+- [The core folds one replaced lineage per period](one-replaced-lineage-per-period.md)
+- [One tower's labels rolled back a healthy import](one-tower-decides-validation.md)
+- [A machine behind a one-way partition blocked its hub's activations](one-way-machine-blocks-activation.md)
+- [JSON and metrics gave 0 for unknown figures](outage-figures-are-zero.md)
+- [Accepted outcomes were lost when a client closed](outcomes-lost-at-close.md)
+- [An interrupted snapshot kept a tower from a generation that fitted on its disk](partial-ancestor-blocks-tower.md)
+- [A pipelined HTTP request was labelled `local` after any wait](pipelined-http-request-labelled-local.md)
+- [Verification ran only on rows that saturate the model](probe-misses-real-units.md)
+- [`fleet pull` kept the file `unpublished`](pull-keeps-unpublished-file.md)
+- [A renewal in an old deployment directory reinstated a revoked key](pull-reinstates-revoked-key.md)
+- [`fleet pull` removed the watermark directories of `fleet migrate`](pull-removes-watermarks.md)
+- [A push deleted a site's signing key and never returned it](push-does-not-return-signing-key.md)
+- [A push from an old deployment directory undid later changes](push-from-old-directory.md)
+- [A push gave up on a tower with a small budget](push-gives-up-on-slow-tower.md)
+- [A push with nothing to revert reported success for nodes that had refused it](push-hides-unconfirmed-nodes.md)
+- [A queued import blocked `publish --skip-canary`](queued-import-blocks-skip-canary.md)
+- [A failover dropped a queued import](queued-import-lost-in-failover.md)
+- [A waiting import undid the schema of the one before it](queued-publish-uses-old-schema.md)
+- [A short loss of quorum made `rollback` fail](quorum-loss-fails-rollback.md)
+- [Random loss lowered the MTU of a fast link](random-loss-lowers-mtu.md)
+- [A recovery continued below the random skip of an earlier one](random-skip-above-later-recovery.md)
+- [A retry discarded what the core had read from the hubs](read-back-discards-download.md)
+- [A read error deleted intact blobs](read-error-deletes-blobs.md)
+- [A read error during a recovery deleted a pinned generation](read-error-in-recovery-deletes-pin.md)
+- [Eight seconds of failed reads lost acknowledged deltas](read-error-loses-delta.md)
+- [The skip after a reboot was mistaken for a loss, and for elapsed generations](reboot-skip-counts-as-loss.md)
+- [A rebooted tower served an older generation](rebooted-tower-goes-back.md)
+- [A jump of numbers ended a deferred validation](recovery-drops-deferred-validation.md)
+- [`rollback --to` after a core loss skipped a validation](recovery-drops-inactive-validation.md)
+- [After a core loss, a failed trial no longer rolled an import back](recovery-ends-enforced-trial.md)
+- [A hub machine logged `recovery_finished` without its copies](recovery-finishes-without-copies.md)
+- [A recovery's jump gave a delta the minimum weight after a later jump](recovery-jump-lowers-delta-weight.md)
+- [A recovery released a withheld canary to all towers](recovery-releases-withheld-canary.md)
+- [A recovery released another model in place of a lost rollback target](recovery-replaces-lost-rollback-target.md)
+- [A backup or an old core disk made a refuted import suspect for good](refuted-suspicion-returns.md)
+- [A core that shrank to one site and grew again lost its pins and validation rows](regrown-core-discards-newer-state.md)
+- [`rehome-tower` moved nothing without the tower's credentials](rehome-without-credentials.md)
+- [Rows that a model rejects delayed other clients](rejected-rows-delay-others.md)
+- [A hub suspended the released generation, and never the canary](released-generation-suspended.md)
+- [`remove-tower` deleted the next entry's comment](remove-tower-deletes-comments.md)
+- [A removed hub's package stopped the settings sync between core nodes](removed-hub-package-blocks-sync.md)
+- [Two removed core nodes formed a second core beside the single site](removed-nodes-form-second-core.md)
+- [A pushed change of a hub's ID stopped its learning and its revocations](renamed-hub-stops-learning.md)
+- [A hub file without names hid reordered features](reordered-features-accepted.md)
+- [A repeated `remove-tower --push` sent nothing](repeated-member-command-sends-nothing.md)
+- [A push that was repeated after an interruption kept settings that cut a node off](repeated-push-keeps-bad-settings.md)
+- [A later import ended the deferred validation of an earlier one](replaced-import-never-validated.md)
+- [One tower's report disabled every push](reported-version-blocks-pushes.md)
+- [A request that was pipelined behind an `h2c` upgrade offer got no response](request-behind-upgrade-offer-is-dropped.md)
+- [On a small core budget, a leader that could not write kept the leadership](resigned-leader-keeps-leading.md)
+- [A restart confirmed settings that the node had reverted](restart-confirms-reverted-settings.md)
+- [A restart during a recovery undid `exclude`](restart-forgets-exclusion.md)
+- [Six clean restarts dropped a queued import](restarts-drop-queued-import.md)
+- [`restore` dropped the verdicts and scores of the backup](restore-drops-verdicts.md)
+- [A backup with many tensors could not be restored](restore-exceeds-call-size.md)
+- [`restore` exited with 0 after restoring nothing](restore-of-nothing-succeeds.md)
+- [`restore` repeated a backup's pause, but not its rollback](restore-skips-rollback.md)
+- [A restored core recovered without a hub that was added after its image](restored-core-ignores-added-hub.md)
+- [A restored core that no hub had reached obeyed a revoked operator](restored-core-obeys-revoked-operator.md)
+- [A failed push to a restored core reverted the fleet to the core's image](restored-core-reverts-confirmed-settings.md)
+- [Restored models claimed the deltas of another generation](restored-models-claim-other-deltas.md)
+- [A re-homed tower that was restored from an image served an older generation](restored-moved-tower-goes-back.md)
+- [A tower that is restored from before its move never finds its hub](restored-tower-calls-former-hub.md)
+- [After one read error at its start, a tower waited for its hub](resume-not-retried.md)
+- [A restarted tower deleted its previous model](resumed-tower-deletes-previous-model.md)
+- [`retire-keys` on a recovering core retired the key after generation 0](retire-keys-during-recovery.md)
+- [An operator with a retired certificate got no cause](retired-operator-gets-no-cause.md)
+- [TCP retransmissions took a hub's core link over its budget](retransmissions-exceed-core-budget.md)
+- [A repeated recovery attempt hid the error of the last one](retry-hides-recovery-error.md)
+- [A hub kept reading a healthy site through the other one](returned-site-read-through-relay.md)
+- [`revoke` missed certificates that only another copy of the directory had issued](revoke-misses-unrecorded-certificates.md)
+- [After a lost import, a later `rollback` restored the generation that it should withdraw](rollback-after-lost-import-changes-nothing.md)
+- [After an upgrade, `rollback` discarded the healthy generation before an interrupted import](rollback-after-upgrade-misses-import.md)
+- [`rollback` exited with 0 although no hub stored its weights](rollback-confirmed-without-weights.md)
+- [A `rollback` that waited for a recovery discarded the healthy released generation](rollback-during-recovery-misses-canary.md)
+- [`rollback` restored a suspect generation without saying so](rollback-hides-suspicion.md)
+- [With two hub machines down, towers activated no rollback](rollback-needs-two-machines.md)
+- [A rolled-back hub model returned with the next learned generation](rolled-back-hub-model-returns.md)
+- [Four seconds of outlying rows stopped a tower's escalations](row-size-estimate-stops-escalations.md)
+- [Rows files were misread without an error](rows-file-misread.md)
+- [A safetensors tower model read the first input instead of its own](safetensors-tower-reads-wrong-input.md)
+- [`delta show` said `saved` for a delta with one copy](saved-without-copy.md)
+- [A large schema disconnected every native client](schema-exceeds-frame.md)
+- [Screening refused healthy deltas after drift](screening-refuses-drift.md)
+- [A second fault in a long transfer got almost no retry](second-fault-gets-no-retry.md)
+- [A second jump of numbers gave a recent delta the minimum weight](second-jump-lowers-delta-weight.md)
+- [A second waiting import replaced a later `publish --skip-canary`](second-waiting-import-replaces-newer.md)
+- [Smaller faults in storing and serving settings](settings-store-leads.md)
+- [The simulated operator never deleted an unreadable delta on a hub](simulated-operator-keeps-unreadable-delta.md)
+- [The simulation's checker raised KeyError for an archived branch](simulation-reads-archive-before-state.md)
+- [A tower that escalated downloaded at 4% of its link if its uplink delivered packets in bursts](slotted-uplink-slows-download.md)
+- [On a core link far below its budget, a hub's download stopped advancing](slow-core-link-repeats-download.md)
+- [A hub model that missed most deadlines stayed released](slow-hub-model-passes-on-votes.md)
+- [Reading a large model back blocked rollbacks for 53 minutes (open for one hub)](slow-read-back-blocks-rollback.md)
+- [On a slow core-to-core link, `rollback` failed and committed afterwards](slow-rollback-fails-and-commits.md)
+- [With a small `batch_rows`, an imported model did not learn a rare class](small-batches-miss-rare-class.md)
+- [Small, valid budgets carried no delta, rollback or relayed batch](small-budgets-carry-nothing.md)
+- [A small step discarded acknowledged deltas](small-step-discards-deltas.md)
+- [A watermark's spare lacked the blocks for a write to a full file system](spare-file-lacks-blocks.md)
+- [A spare took the last free blocks, and the other watermark files were never created](spare-starves-first-write.md)
+- [An old refusal kept two core nodes from forming a cluster](stale-refusal-blocks-core.md)
+- [After a hub stall, a download made an idle tower's next row late](stalled-download-delays-first-row.md)
+- [A tower whose data disk hung did not roll back](stalled-tower-disk-blocks-rollback.md)
+- [Bugs where a tower's two hubs meet](standby-role-changes.md)
+- [The state outgrew etcd's request limit](state-exceeds-etcd-limit.md)
+- [`status` on a saturated core, and a full round](status-on-a-saturated-core.md)
+- [`status QUERY` showed a follower's view](status-query-reads-follower.md)
+- [An exception in a step left rows without a decision](step-exception-strands-rows.md)
+- [Towers that could not activate kept a weak import released](stuck-towers-outvote-failure.md)
+- [A bad hub model was healthy while only one tower contradicted it](suspect-import-called-healthy.md)
+- [After an old core disk or a `restore`, a suspect import was healthy](suspicion-lost-with-old-disk.md)
+- [Swapped classes passed if a model answered no synthetic row](swapped-classes-of-a-rare-class-model.md)
+- [A tree with many features never escalated](tied-confidences-never-escalate.md)
+- [A hub accepted a generation and a tower ID on a tower's word](tower-names-false-generation.md)
+- [A tower model read the wrong input](tower-reads-wrong-input.md)
+- [A tower could inflate its hub's report](tower-report-without-size-limit.md)
+- [A full tower did not store the model that a rollback had restored from memory](tower-write-back-never-evicts.md)
+- [An outage or a pause ended a trial](trial-clock-runs-without-reports.md)
+- [Generations were validated on trusted rows with the wrong columns](trusted-rows-of-another-schema.md)
+- [A large request at an activation made another caller late](two-model-calls-after-activation.md)
+- [An export that was given as TYPE=FILE lost its metadata](typed-export-drops-gates.md)
+- [One outcome with an unknown ID stopped training](unanswerable-outcome-stops-training.md)
+- [Folds that left the tower model unchanged were taken for each other](unchanged-tower-model-merges-branches.md)
+- [An unconfirmed first `publish` kept the file `unpublished`](unconfirmed-publish-keeps-marker.md)
+- [The core committed a state that it could not decode](undecodable-state-committed.md)
+- [`rollback` skipped the newest healthy generation after a rollback was undone](undone-rollback-skips-generation.md)
+- [One host's unfinished handshakes delayed all new sessions](unfinished-handshakes-delay-sessions.md)
+- [`exactly_once` violations of shortened lab runs](unfolded-deltas-of-short-lab-runs.md)
+- [One unreadable file in the archive's queue stopped a site's repair](unreadable-archive-queue-stops-repair.md)
+- [A hub machine logged `damaged_blobs_deleted` for blobs that it kept](unreadable-blob-logged-as-deleted.md)
+- [One unreadable file stopped a tower's uploads, or a hub machine's recovery](unreadable-file-blocks-node.md)
+- [One unreadable or lost file stopped garbage collection](unreadable-file-stops-collection.md)
+- [One unreadable manifest kept a hub machine out of service](unreadable-manifest-stops-hub-machine.md)
+- [A hub with an unreadable release looked like a new fleet](unreadable-release-looks-like-new-fleet.md)
+- [An old disk and a lagging peer replaced a newer, unreadable release](unreadable-release-replaced-by-old-disk.md)
+- [A read error and one old disk lost acknowledged deltas](unreadable-verdicts-replaced-by-old-disk.md)
+- [Most rounds of a model with unscaled features were rejected](unscaled-model-rounds-rejected.md)
+- [Deltas destroyed weights that read unscaled features](unscaled-weights-cannot-learn.md)
+- [Unseen IDs could escalate most rows of a tree model](unseen-ids-escalate.md)
+- [The upgrade check counted confident rows as missed escalations](upgrade-check-counts-confident-rows.md)
+- [The upgrade check counted compact rows as changed answers](upgrade-check-counts-reduced-precision.md)
+- [A void fold took its lineage's only weights with it](void-fold-loses-its-base.md)
+- [A full tower that awaited its lower bound deleted the model that it had run](waiting-tower-deletes-own-model.md)
+- [Learning restarted from the served weights after 32 withheld rounds](withheld-rounds-lose-their-chain.md)
+- [The witness served blobs to every role](witness-serves-blobs.md)
+- [Service that stays poor after an overload](worker-drops-count-as-link-loss.md)
+- [A lack of resources on a hub machine counted against a model or lost answers](worker-resource-limits.md)
+- [Workers kept retrying a rejected canary](workers-retry-a-rejected-canary.md)

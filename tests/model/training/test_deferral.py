@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from cellcascade.config.learning import LearningSettings
 from cellcascade.errors import InputError
+from cellcascade.model import publication
 from cellcascade.model.format.tensors import attach_schema
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.spec import DecisionType, DeferralRule, Gate, Head, ModelPair
@@ -131,7 +132,8 @@ def test_content_hash_covers_the_rule_and_is_unchanged_without_one():
 def test_calibration_on_few_rows_keeps_a_fitted_selection_unless_its_share_is_wrong(share, keeps_threshold):
     pair = synthetic.get_trained_pair()
 
-    gate = calibrate_pair(pair, synthetic.draw_rows(1000, seed=3), LearningSettings(escalation_share=share)).gates[0]
+    rows, settings = synthetic.draw_rows(1000, seed=3), LearningSettings(escalation_share=share)
+    gate = publication.calibrate_pair(pair, rows, settings).gates[0]
 
     assert gate.scorer and gate.scorer == pair.gates[0].scorer
     assert (gate.threshold == pair.gates[0].threshold) == keeps_threshold

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from cellcascade.admin.hardware import ModelProfile
 from cellcascade.admin.plan import plan_fleet
 from cellcascade.admin.serving_path import _compute_arrival_slack_s
+from cellcascade.admin.systemd import render_units
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.links import LinkSettings
 from cellcascade.errors import InputError
@@ -187,3 +188,9 @@ def test_cores_of_a_hub_machine_let_the_2_gb_model_run_on_cpus():
     assert (plan.worker.device, plan.worker.thread_count, plan_fleet(fleet).worker.device) == ("cpu", 7, "gpu")
     assert plan.roles[1].cores == 1 + 7 * plan.hubs[0].required_worker_count
     assert any("with over 7 cores each" in warning for warning in plan.warnings)
+
+
+def test_cores_of_a_core_site_equal_the_cpu_quota_of_its_unit():
+    fleet = build_fleet([12])
+    (site,) = (role for role in plan_fleet(fleet).roles if role.role == "core site")
+    assert f"CPUQuota={100 * site.cores}%" in render_units(fleet)["cellcascade-core@.service"]

@@ -15,6 +15,7 @@ from cellcascade.admin.hardware import (
     size_workers,
 )
 from cellcascade.admin.serving_path import can_escalate, predict_hub_cores, predict_tower_cores, sum_demand
+from cellcascade.admin.systemd import CORE_CPU_COUNT
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.fleet import Fleet, Hub, Tower
 from cellcascade.delta.codec import compute_update_bytes
@@ -34,8 +35,6 @@ TOWER_PROCESS_MB = 150
 """Resident size of a tower and its background process, without models."""
 TOWER_MODEL_COPY_COUNT = 5
 """float32 copies while a tower trains, or patches and loads the next generation."""
-CORE_CPU_COUNT = 4
-"""A leading site used 1.2 cores for 9,000 towers (journal/core-load.md). More cores shorten a commit."""
 CORE_BASE_MEMORY_MB = 400
 CORE_MEMORY_MB_PER_HUB = 5
 CORE_MODEL_COPY_COUNT = 8

@@ -3,7 +3,7 @@
 from cellcascade.config.fleet import Fleet, Role
 
 CORE_CPU_COUNT = 16
-"""Only the training of a large hub model uses more than four."""
+"""A core site's CPU quota, which `plan` also reports. Only the training of a large hub model uses more than four."""
 ARCHIVE_DIRECTORY = "/var/lib/cellcascade-archive"
 
 COMMAND = """\

@@ -117,6 +117,21 @@ generation, and lost the core before it had copied the withheld branch with that
 The fault model had counted the site as repaired at its first loaded generation, and an operator had no better signal either. A machine now logs `generations_stored` when it holds every
 generation that the release requires. With fewer than three hubs, the simulation destroys no core disk before that. The seed still loses the core twice afterwards, and passes.
 
+## A restored hub is not yet a copy
+
+Seed 81356 lost a confirmed rollback for 15 s. All machines of `hub-0` booted from images from before `hub-1` was added. They copied each other's old records, and logged
+`register_refilled` and `generations_stored` within 20 ms, without the core. One second later the core booted from images of the same age, with `hub-1` cut off.
+The core and `hub-0` then saw exactly what they see after a power loss of a fleet with one hub. The rollback returned with `hub-1`. A fold that only `hub-1` stored was never read back.
+
+| Option | Outcome |
+| --- | --- |
+| Three rebooted machines count in a recovery only if every hub answers | Not built. It does not help here, where every known hub answered. After a regional power loss, one absent hub would also block the recovery |
+| The core waits while a tower has a generation that it lacks | Not built. The tower may be cut off too, and after a total loss the wait would never end |
+| **`generations_stored` needs a release that the core has confirmed since the machine's start** | Chosen. The event was false: it told an operator that a hub with old images could replace the core |
+
+The guarantees tolerate one old disk in a hub, not three. The simulation adds this fault on the condition that the hub catches up before the core is lost, but took
+`register_refilled` as the proof. It now waits for `generations_stored` from each restored machine. `tests/core/recovery/test_restored_hub.py` has the event and the limit.
+
 ## A move that a restored core has forgotten
 
 The remaining case of two restores needs the core to know that its settings are old. Not built yet: a push with a move would first commit its settings version at a write quorum

@@ -2,9 +2,11 @@
 
 import pytest
 
+from cellcascade.config.fleet import Role
 from cellcascade.lab.simulation import failover_faults, fleet_changes, site_faults
 from cellcascade.lab.simulation.run import simulate_seed
-from tests.lab.simulation.mutations import favor_fault
+from tests.lab.simulation.mutations import favor_fault, select_scripted_fault
+from tests.lab.simulation.quorum_faults import cut_links
 
 
 @pytest.mark.parametrize("seed", range(100, 104))
@@ -23,3 +25,28 @@ def test_seed_with_frequent_site_faults_keeps_every_promise(apply_fault, seed, m
     favor_fault(monkeypatch, apply_fault)
     result = simulate_seed(seed)
     assert result.has_passed, result.error or result.violations.examples
+
+
+@pytest.mark.parametrize("hub_count", [2, 3])
+def test_core_loses_no_disk_until_a_restored_hub_has_read_its_release(hub_count, monkeypatch):
+    admissions = []
+
+    async def restore_isolated_hub(model, node):
+        if admissions:
+            return
+        admissions.append(True)
+        hub, (core,) = model.network.fleet.hubs[0], model.list_nodes(Role.CORE)
+        machines = model.list_machines([hub])
+        with cut_links(model, *((core, machine) for machine in machines)):
+            with model.power_off(machines):
+                assert model.admit_hub_restore(hub)
+            await model.wait_periods(2, 2)
+            admissions.append(model.admit_damage(core))
+        await model.wait_periods(2, 2)
+        admissions.append(model.admit_damage(core))
+
+    select_scripted_fault(monkeypatch, restore_isolated_hub, hub_count)
+    result = simulate_seed(0)
+
+    assert result.has_passed, result.error or result.violations.examples
+    assert admissions == [True, False, True]

@@ -172,7 +172,9 @@ class GenerationRetention:
             now_s = asyncio.get_running_loop().time()
             self._peer_read_expiry_s = min(self._peer_read_expiry_s, now_s + PEER_READ_ERROR_TIMEOUT_S)
             self._has_copied_since_scan |= is_complete or now_s >= self._peer_read_expiry_s
-        required = self._state.release.list_required_generations() if self._state.release else None
+        # The release on the disk may be that of an old image, as may the peers'.
+        release = self._state.release if self._state.is_confirmed() else None
+        required = release.list_required_generations() if release else None
         if not (required is None or self._has_logged_completion) and self.get_lineages().keys() >= set(required):
             self._has_logged_completion = True
             self._context.log.emit_event("generations_stored")

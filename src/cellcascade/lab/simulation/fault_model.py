@@ -44,7 +44,7 @@ class FaultModel:
         self._copying_hub_ids: set[str] = set()
         """The destroyed sites of which no replacement stores the final folds yet."""
         self._restored_nodes: set[VirtualNode] = set()
-        """The machines of the last site that has booted from old images."""
+        """The machines of the last lost site, if it has booted from old images."""
         self._awaited_events: defaultdict[VirtualNode, set[str]] = defaultdict(set)
         """What each hub machine has yet to log since it lost files."""
         self._hub_count = len(plan.fleet.hubs)
@@ -83,7 +83,7 @@ class FaultModel:
             self._member_ids = set().union(*event["hub_sets"])
         elif event["event"] == "operator_command" and event["command"] == "exclude" and "hubs" in event:
             self._hub_count -= len(event["hubs"])
-        elif event["event"] in (awaited_events := self._awaited_events.get(node, set())):
+        if event["event"] in (awaited_events := self._awaited_events.get(node, set())):
             awaited_events.remove(event["event"])
             if awaited_events.isdisjoint(HUB_RECOVERY_EVENTS):
                 self._damaged_nodes.discard(node)
@@ -134,7 +134,10 @@ class FaultModel:
     def admit_damage(self, node: VirtualNode) -> bool:
         """Return whether the fault model permits `node` to lose files now. If so, it counts as damaged."""
         if node.identity.role is Role.CORE:
-            sources = set(self.list_nodes(Role.HUB)) - (self._destroyed_nodes - self._restored_nodes)
+            machines = set(self.list_nodes(Role.HUB))
+            if machines & self._destroyed_nodes & self._restored_nodes:
+                return False
+            sources = machines - self._destroyed_nodes
             lacks_site = self._destroyed_nodes or self._copying_hub_ids & self.network.fleet.hubs_by_id.keys()
             if sources & self._damaged_nodes or (lacks_site and not self._has_redundant_hubs()):
                 return False
@@ -157,7 +160,7 @@ class FaultModel:
             or (self._is_core_incomplete and not self._has_redundant_hubs())
         ):
             return False
-        self._has_lost_site = self._is_core_incomplete
+        self._has_lost_site, self._restored_nodes = self._is_core_incomplete, set()
         self.operator.handle_hub_loss(hub.id)
         self._copying_hub_ids.add(hub.id)
         for node in self.list_machines([hub]):
@@ -174,6 +177,8 @@ class FaultModel:
         if self._is_core_incomplete or self._damaged_nodes & set(machines) or not self.admit_destruction(hub):
             return False
         self._restored_nodes = set(machines)
+        for node in machines:  # They log HUB_RECOVERY_EVENTS after copying each other's old records.
+            self._awaited_events[node].add("generations_stored")
         return True
 
     def replace_files(self, node: VirtualNode) -> None:

@@ -90,6 +90,9 @@ class Archive:
             is_skip = manifests.keys().isdisjoint(range(manifest.number - MAX_STALENESS, manifest.number))
             if parent and (is_skip or manifest.kind == "rollback") and manifest.number > max(next_number, BLOCK_SIZE):
                 self.lost_numbers |= {number for number in manifests if next_number <= number < manifest.number}
+            elif len(manifests) == 1:  # A reboot or an absent hub machine can move the first import to a later block.
+                if manifest.parent_hash or manifest.kind != "import" or 1 < manifest.number <= BLOCK_SIZE:
+                    violations.add_violation("content_hash", f"generation {manifest.number} cannot be the first one")
             elif manifest.number != next_number:
                 violations.add_violation("content_hash", f"generation {manifest.number} does not link to its parent")
         return manifests

@@ -191,6 +191,6 @@ async def test_only_a_core_certificate_reaches_the_etcd_peer_port(core):
 
 
 def test_benchmark_folds_and_verifies_concurrent_batches():
-    result = measure_core(hub_count=3, hidden_width=16, round_count=2, report=print)
+    result = measure_core(hub_count=3, towers_per_hub=20, hidden_width=16, round_count=2, report=print)
 
-    assert (result.delta_count, len(result.rounds)) == (450, 2)
+    assert (result.delta_count, len(result.rounds)) == (60, 2)

@@ -37,7 +37,6 @@ from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.file_disk import FileDisk
 
-TOWERS_PER_HUB = 150
 _DISTINCT_UPDATE_COUNT = 16
 _DISTINCT_SUM_COUNT = 3
 _TIMEOUT_S = 300.0
@@ -62,14 +61,16 @@ class CoreResult(msgspec.Struct):
     rounds: list[RoundResult]
 
 
-def measure_core(hub_count: int, hidden_width: int, round_count: int, report: Callable[[str], None]) -> CoreResult:
+def measure_core(
+    hub_count: int, towers_per_hub: int, hidden_width: int, round_count: int, report: Callable[[str], None]
+) -> CoreResult:
     """Fold `round_count` rounds into a dense tower model with two layers of `hidden_width`, and verify each."""
     find_etcd()
     report("building the models and the batches")
     workload = RadioSimulator()
     rows, widths = workload.draw_training_rows(1000, seed=0), (hidden_width, hidden_width)
     pair = train_model_pair(rows, workload.heads, workload.tower_feature_count, tower_widths=widths, step_count=0)
-    templates = _build_batch_templates(pair.tower.spec, workload)
+    templates = _build_batch_templates(pair.tower.spec, workload, towers_per_hub)
     with reserve_address_block() as block, tempfile.TemporaryDirectory(prefix="cellcascade-") as directory:
         core = CoreProcesses(Path(directory), build_fleet(hub_count, block))
         try:
@@ -93,7 +94,7 @@ def build_fleet(hub_count: int, address_block: int) -> Fleet:
     return Fleet(format_version=1, cores=cores, hubs=hubs, release=ReleaseSettings(generation_period_s=1))
 
 
-def _build_batch_templates(spec: ModelSpec, workload: RadioSimulator) -> list[Batch]:
+def _build_batch_templates(spec: ModelSpec, workload: RadioSimulator, delta_count: int) -> list[Batch]:
     settings, generator, contents, templates = LearningSettings(), np.random.default_rng(0), [], []
     for seed in range(_DISTINCT_UPDATE_COUNT):
         update = generator.standard_normal(spec.parameter_count, np.float32)
@@ -102,7 +103,7 @@ def _build_batch_templates(spec: ModelSpec, workload: RadioSimulator) -> list[Ba
         contents.append(build_delta_content(1, 1, update, settings.max_outcome_rows, sample))
     for _ in range(_DISTINCT_SUM_COUNT):
         builder = BatchBuilder(1, "hub", settings)
-        for index in generator.integers(len(contents), size=TOWERS_PER_HUB):
+        for index in generator.integers(len(contents), size=delta_count):
             delta = Delta(DeltaId("tower", "0" * 16, 0), contents[index])
             builder.add_delta(msgspec.msgpack.encode(delta), (), staleness=int(generator.integers(2)))
         templates.append(builder.build_batch())
@@ -138,7 +139,7 @@ async def _measure_rounds(
     daemon = psutil.Process(core.processes[leader_id].pid)
     return CoreResult(
         hub_count=len(hubs),
-        delta_count=len(hubs) * TOWERS_PER_HUB,
+        delta_count=len(hubs) * len(templates[0].entries),
         parameter_count=pair.tower.spec.parameter_count,
         batch_mb=round(len(msgspec.msgpack.encode(templates[0])) / 1e6, 1),
         commit_seconds=max(result.commit_seconds for result in rounds),

@@ -76,6 +76,8 @@ PHASE_DURATIONS_S = {"before": 30, "outage": 40, "after": 20, "commands": 30}
 HUB_LOG_NAME = "hubs.log"
 HTTP_PORT = 6400
 POLL_INTERVAL_S = 10
+START_TIMEOUT_S = 180
+"""A site needs several seconds to read a fleet file of 60,000 towers, and then connects to every hub machine."""
 COMMANDS_TIMEOUT_S = 90
 ROLLBACK_DELAY_S = 8
 WORKLOAD = RadioSimulator(64)
@@ -225,7 +227,7 @@ async def run_hubs(core: CoreProcesses, hubs: tuple[Hub, ...], content: DeltaCon
 
 
 async def publish_models(core: CoreProcesses, pair: ModelPair) -> None:
-    async with core.run_stub_hubs(), connect_core(core.fleet, core.load_credentials()) as client:
+    async with core.run_stub_hubs(), connect_core(core.fleet, core.load_credentials(), START_TIMEOUT_S) as client:
         await client.publish_models(pair)
 
 

@@ -20,6 +20,7 @@ from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, ModelRef, Package, Release
 from cellcascade.generation.messages import CORE_WATCH_S, POLL_CORE, READ_BLOB, WATCH_CORE, CoreRelease
 from cellcascade.generation.model_store import load_model, save_model
+from cellcascade.generation.registry_messages import COMMIT_MOVES
 from cellcascade.generation.signing import compute_manifest_hash, sign_record
 from cellcascade.generation.transfer import add_blob_handler, add_manifest_handler
 from cellcascade.hub.generations.sync import HubGenerationSync
@@ -28,7 +29,7 @@ from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.lab.simulation.network import VirtualNetwork
 from cellcascade.lab.workload.lookup_table import add_lookup_table
 from cellcascade.link.identity.keyring import Keyring
-from cellcascade.link.rpc import Transport
+from cellcascade.link.rpc import Empty, Transport
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.onnx.weight_grids import find_weight_grids
 from cellcascade.model.serving.mlp import create_mlp
@@ -52,6 +53,7 @@ class ScriptedCore:
     def __init__(self):
         self.model_bytes = MODEL_BYTES
         self.min_generation = 1
+        self.moves_version = 0
         self.disk = VirtualDisk()
         self.blobs = BlobStore(self.disk)
         self.chain = ManifestChain(KEYRING)
@@ -63,7 +65,8 @@ class ScriptedCore:
     @property
     def snapshot(self):
         """With the next two methods, this stands in for the core's Replica."""
-        state = CoreState(release=self.release, min_generation=self.min_generation, tower_registry=self.tower_registry)
+        release = msgspec.structs.replace(self.release, moves_version=self.moves_version)
+        state = CoreState(release=release, min_generation=self.min_generation, tower_registry=self.tower_registry)
         return SimpleNamespace(state=state)
 
     async def read_snapshot(self):
@@ -80,9 +83,14 @@ class ScriptedCore:
             await self.release_changed.wait_until(lambda: self.release.sequence > sequence, CORE_WATCH_S)
             return self.release.sequence
 
+        async def commit_moves(peer, version):
+            self.moves_version = max(self.moves_version, version)
+            return Empty()
+
         node.router.add_handler(WATCH_CORE, handle_watch)
         node.router.add_handler(POLL_CORE, handle_poll)
         add_registry_handlers(node.context, node.router, self, SimpleNamespace(check_can_commit=lambda: None))
+        node.router.add_handler(COMMIT_MOVES, commit_moves)
         add_blob_handler(node.router, self.blobs)
         add_manifest_handler(node.router, self.chain.signed_manifests.get)
 

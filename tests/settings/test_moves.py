@@ -1,5 +1,8 @@
 """Moves of towers between three hubs. The tests set each tower's parent, which generation polls would select."""
 
+import asyncio
+from unittest import mock
+
 import pytest
 
 from cellcascade.admin import push
@@ -64,6 +67,27 @@ async def test_a_single_machine_passes_on_a_move_only_by_force(tmp_path, is_forc
             fleet.start_node("east-b")
         await wait_until(lambda: fleet.stores["mobile"].get_version() == 1, 60)
         assert fleet.contexts["east-b"].settings_version == (0 if is_forced else 1)
+
+
+async def test_a_hub_passes_on_a_move_only_after_the_core_has_committed_it(tmp_path):
+    async with run_fleet(tmp_path, standby_hub=False) as fleet:
+        commit_moves = mock.AsyncMock(return_value=False)
+        for machine_id in EAST_IDS:
+            fleet.contexts[machine_id].commit_moves = commit_moves
+        pushing = asyncio.create_task(fleet.push(lambda deployment: deployment.rehome_tower("mobile", "west")))
+        await wait_until(lambda: fleet.contexts["fixed"].settings_version == 1 and commit_moves.await_count > 2, 60)
+        assert fleet.stores["mobile"].get_version() == 0
+        commit_moves.assert_awaited_with(1)
+        commit_moves.return_value = True
+        await pushing
+        assert get_placement(fleet, "mobile", "mobile") == ("west", None)
+
+
+async def test_a_move_is_refused_without_a_write_quorum_of_hubs(tmp_path):
+    async with run_fleet(tmp_path, standby_hub="west", hub_ids=HUB_IDS) as fleet:
+        await stop_nodes(fleet, ("west-a", "west-b", "north-a", "north-b"))
+        with pytest.raises(InputError, match=r"nothing was sent.*fewer than half of the hubs.*--force"):
+            await fleet.push(lambda deployment: deployment.rehome_tower("mobile", "west"))
 
 
 async def test_a_move_that_no_hub_can_record_is_refused_unless_it_is_forced(tmp_path):

@@ -94,7 +94,7 @@ class Push:
             raise InputError(f"--discard-hub names {unknown_ids[0]!r}, which is not a hub of the running fleet")
         await self._check_removed_hubs(previous)
         await self._read_progress()
-        self._check_moves(previous)
+        await self._check_moves(previous)
         await self._check_added_towers(previous)
         unsent_records = deployment.list_issued()[state.sent_record_count :]
         deployment.adopt_revocations(core_fleet, {record.serial for record in unsent_records if record.is_renewal})
@@ -334,21 +334,27 @@ class Push:
                     "Stop them, and run `cellcascade fleet push`"
                 )
 
-    def _check_moves(self, previous: Fleet) -> None:
+    async def _check_moves(self, previous: Fleet) -> None:
         """Raise InputError if no hub would pass a connected tower its move, so that the push would be reverted."""
         fleet = self._deployment.fleet
         recording_ids = {hub.id for hub in fleet.hubs if _has_majority(hub, self._progress)}
-        tower_ids = [
-            old.id
-            for old, _ in list_moves(previous, fleet)
-            if old.id in self._progress and recording_ids.isdisjoint((old.hub, previous.standby_hub_ids.get(old.id)))
-        ]
-        if tower_ids and not self._is_forced:
-            raise InputError(
-                f"nothing was sent: the hub or standby of {format_list(tower_ids)} changes, but neither present one "
-                "has two connected machines to record that. Start them, or run `fleet push --force`; such a tower can "
-                "then return to an older generation if it is restored from an image"
-            )
+        moves = {old.id: old.hub for old, _ in list_moves(previous, fleet) if old.id in self._progress}
+        if not moves or self._is_forced:
+            return
+        standby_ids = previous.standby_hub_ids
+        if tower_ids := [key for key in moves if recording_ids.isdisjoint((moves[key], standby_ids.get(key)))]:
+            cause = "neither present one has two connected machines"
+        else:
+            release = await self._read_current_release("no tower can move without --force")
+            hub_sets = get_hub_sets(release, previous) if release else ()
+            if all(has_write_quorum(hub_ids, recording_ids) for hub_ids in hub_sets):
+                return
+            tower_ids, cause = list(moves), "fewer than half of the hubs have two connected machines"
+        raise InputError(
+            f"nothing was sent: the hub or standby of {format_list(tower_ids)} changes, but {cause} to record that. "
+            "Start them, or run `fleet push --force`; such a tower can then return to an older generation if it is "
+            "restored from an image"
+        )
 
     async def _wait_for_moved_towers(self, hub: Hub, running: Fleet) -> list[str]:
         """Return the towers that may still use their former `hub`. If none does, let its earlier reports expire."""

@@ -50,7 +50,7 @@ def add_registry_handlers(context: NodeContext, router: Router, replica: Replica
             if (registry := _extend_registry(base, request, fleet)) != base.state.tower_registry:
                 leadership.check_can_commit()
                 await replica.commit_state(base, replace(base.state, tower_registry=registry))
-        return RegistrationResult(base.state.min_generation, refused_ids)
+        return RegistrationResult(base.state.min_generation, refused_ids, base.state.release.moves_version)
 
     async def read_registry(peer: Peer, placements: dict[str, Placement]) -> RegistryStatus:
         state, fleet = (await read_snapshot()).state, context.fleet
@@ -64,7 +64,7 @@ def add_registry_handlers(context: NodeContext, router: Router, replica: Replica
                 differences[tower_id] = Placement(count, standby_id)
         guest_generation = registry.guest_generations.get(fleet.get_hub(peer.node_id).id, 0)
         min_generation = state.min_generation if len(fleet.hubs) > 1 else 0
-        return RegistryStatus(min_generation, guest_generation, differences, listed_counts)
+        return RegistryStatus(min_generation, guest_generation, differences, listed_counts, state.release.moves_version)
 
     router.add_handler(REGISTER_ACTIVATIONS, register_activations)
     router.add_handler(READ_REGISTRY, read_registry)

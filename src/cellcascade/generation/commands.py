@@ -104,6 +104,7 @@ def merge_commands(own: Release, others: Sequence[Release]) -> Release:
         validation_schema=select_release(VALIDATION_SCHEMA).validation_schema,
         pinned=tuple(filter(is_pinned, sorted({number for release, _ in releases for number in release.pinned}))),
         revocations_version=max(release.revocations_version for release, _ in releases),
+        moves_version=max(release.moves_version for release, _ in releases),
     )
     return _replace_sequences(merged, {subject: select_newest(subject)[0] for subject in subjects})
 

@@ -168,6 +168,8 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """The last served lineages of which a write quorum stores a generation. Hubs acknowledge deltas only of these."""
     rollout: Rollout | None = None
     """Of the newest import, if an operator chose its towers. Release 0.4.3 ignores it, and so runs `released`."""
+    moves_version: int = 0
+    """The newest settings version in which a hub may have passed a tower a move. Only the core reads it."""
 
     def get_rollout(self, generation: int | None) -> Rollout | None:
         return self.rollout if self.rollout and self.rollout.generation == generation else None

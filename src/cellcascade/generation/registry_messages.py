@@ -6,7 +6,7 @@ import msgspec
 
 from cellcascade.config.fleet import Role
 from cellcascade.generation.messages import Activation
-from cellcascade.link.rpc import Method
+from cellcascade.link.rpc import Empty, Method
 
 MAX_REGISTRATION_COUNT = 1024
 
@@ -22,6 +22,8 @@ class RegistrationResult(msgspec.Struct, frozen=True):
     """The core's. A registered move must be registered again after this has changed."""
     refused_ids: list[str] = []
     """The guests for which the core's settings name another standby hub or another `rehome_count`."""
+    moves_version: int = 0
+    """`Release.moves_version`."""
 
 
 class Placement(msgspec.Struct, frozen=True, array_like=True):
@@ -39,8 +41,12 @@ class RegistryStatus(msgspec.Struct, frozen=True):
     """For those of the caller's towers for which the core has a higher `rehome_count` or another standby hub."""
     listed_counts: dict[str, int] = {}
     """The `rehome_count` in the core's settings, for those of the request's towers that have another."""
+    moves_version: int = 0
+    """`Release.moves_version`."""
 
 
 REGISTER_ACTIVATIONS = Method("registry.register.v1", Registration, RegistrationResult, (Role.HUB,))
 READ_REGISTRY = Method("registry.read.v1", dict[str, Placement], RegistryStatus, (Role.HUB,))
 """The request has each of the hub's own towers, and each guest that is starting, by ID."""
+COMMIT_MOVES = Method("registry.moves.v1", int, Empty, (Role.HUB,))
+"""Takes a settings version. It succeeds once a write quorum of hubs stores at least that `Release.moves_version`."""

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from random import Random
 
@@ -33,6 +33,8 @@ class NodeContext:
     """The wall clock, which may be wrong. The simulator replaces it."""
     settings_version: int = 0
     """The version of the signed settings in `fleet`; 0 while the node runs its own fleet file."""
+    has_reverted_settings: bool = False
+    """If set, `fleet` has the `settings_version` of the newest settings, but the placements of the confirmed ones."""
     offered_settings_version: int = 0
     """The version of the signed settings that a hub machine offers to towers, or that a tower has been offered."""
     is_parent_standby: bool = False
@@ -47,6 +49,8 @@ class NodeContext:
     """Set on a hub machine. It returns False only if the machine's verdict table is current and has no open entry."""
     request_referral: Callable[[str], bool] = lambda tower_id: False
     """Set on a hub machine. It returns whether the machine can pass a tower that `fleet` lacks its settings."""
+    commit_moves: Callable[[int], Awaitable[bool]] = lambda version: asyncio.sleep(0, True)
+    """Set on a hub machine. It returns whether every later core will know that settings `version` has moves."""
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     """Counters (names end in `_total`) and gauges. A label value follows a colon: `fallbacks_total:timeout`."""
     conditions: dict[str, str] = field(default_factory=dict)

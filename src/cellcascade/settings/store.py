@@ -258,6 +258,7 @@ class SettingsStore:
         if merged != context.fleet:  # Components recompute their plans for each new object.
             context.set_fleet(merged)
         context.settings_version = self._confirmed.version if self._confirmed else 0
+        context.has_reverted_settings = self._is_reverted and self._file_fleet.settings_version < self.get_version()
         is_outdated = self.role is Role.CORE and self._signed_version > max(fleet.settings_version, self.get_version())
         context.unlisted_hub_ids = self._signed_hub_ids.difference(fleet.hubs_by_id) if is_outdated else frozenset()
         # A hub machine can prove only a signed version to the core. A core node's file has all revocations.

@@ -75,9 +75,10 @@ class SettingsSync:
         return (forwarded or package).restrict_to_node(peer.node_id)
 
     async def _check_recorded(self, version: int) -> None:
-        """Raise RetryLaterError unless two machines of this hub have confirmed `version`.
+        """Raise RetryLaterError unless two machines of this hub have confirmed `version`, and the core has committed it.
 
         Any two machines then include one that withholds the records from before the move, which a restored tower needs.
+        Every other machine learns from the core whether its settings lack the move (`RegistryClient`).
         """
 
         async def read_version(machine_id: str) -> int:
@@ -95,6 +96,8 @@ class SettingsSync:
             self._recorded_version = max(self._recorded_version, sorted(versions)[-ACTIVATION_QUORUM])
         if self._recorded_version < version:
             raise RetryLaterError(f"a move awaits a second machine with settings version {version}")
+        if not await self._context.commit_moves(version):
+            raise RetryLaterError(f"a move awaits the core and half of the hubs, to store settings version {version}")
 
     def _list_source_ids(self) -> list[str]:
         """A hub machine alternates between the core sites and its LAN peers."""

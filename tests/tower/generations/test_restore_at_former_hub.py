@@ -25,12 +25,17 @@ def test_former_hub_that_is_now_the_standby_does_not_rely_on_a_core_with_older_s
     check_two_restores(("core", *FORMER_IDS[:outdated_count]), new_standby_id="hub")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node that the restored tower needs knows of the move")
 def test_former_standby_suffices_although_the_core_and_the_former_hub_have_older_settings():
-    check_two_restores(("core", *FORMER_IDS))
+    check_two_restores(("core", *FORMER_IDS), recorder_id=STANDBY_IDS[0])
 
 
-def check_two_restores(outdated_ids, keeps_first_watermark=False, new_standby_id="new"):
+def test_former_hub_suffices_although_the_core_and_the_former_standby_have_older_settings():
+    check_two_restores(("core", *STANDBY_IDS), recorder_id=FORMER_IDS[0])
+
+
+def check_two_restores(outdated_ids, keeps_first_watermark=False, new_standby_id="new", recorder_id=None):
+    """`recorder_id` commits the move, as a machine does before it passes one on. Without it, the move is forced."""
+
     async def check_restores(cluster):
         def set_fleet(node_ids, fleet):
             for node_id in node_ids:
@@ -47,9 +52,11 @@ def check_two_restores(outdated_ids, keeps_first_watermark=False, new_standby_id
         await asyncio.sleep(60)
         old_files = dict(tower.disk.files)
         moved = replace(entry, hub="third", standby_hub=new_standby_id, rehome_count=1)
-        new_fleet = replace(old_fleet, towers=(moved, other))
+        new_fleet = replace(old_fleet, towers=(moved, other), settings_version=1)
         node_ids = "core", "tower-0", *STANDBY_IDS, *THIRD_IDS, *FORMER_IDS
         set_fleet([key for key in node_ids if key not in outdated_ids], new_fleet)
+        if recorder_id:
+            assert await cluster.nodes[recorder_id].context.commit_moves(1)
         await cluster.advance_generations(1, ["tower-0"])
         await asyncio.sleep(5)
         new_files = dict(tower.disk.files)
@@ -70,5 +77,7 @@ def check_two_restores(outdated_ids, keeps_first_watermark=False, new_standby_id
         events = cluster.list_events("generation_activated")
         numbers = [event["generation"] for event in events if event["node"] == "tower-0"]
         assert numbers == sorted(numbers)
+        reporting_ids = {key for key in node_ids if "settings_outdated" in cluster.nodes[key].context.conditions}
+        assert reporting_ids == (set(outdated_ids) - {"core"} if recorder_id else set())
 
     run_on_cluster(check_restores)

@@ -30,6 +30,7 @@ from cellcascade.generation.recovery_messages import (
     ConfirmationProgress,
     Exclusion,
 )
+from cellcascade.generation.registry_messages import COMMIT_MOVES
 from cellcascade.generation.signing import sign_record
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Router
@@ -73,6 +74,7 @@ class QuorumWriter:
         self._blocked_since_s = math.inf
         router.add_handler(CONFIRM_REQUEST, self._confirm_request)
         router.add_handler(CONFIRM_REMOVAL, self._confirm_removal)
+        router.add_handler(COMMIT_MOVES, self._commit_moves)
 
     async def run(self) -> None:
         """Separate loops, because a download of weights must not delay the confirmation of a command."""
@@ -167,6 +169,18 @@ class QuorumWriter:
         remaining = (tuple(key for key in hub_ids if key not in removal.hub_ids) for hub_ids in hub_sets)
         if not await self._store_all_generations(base, (*hub_sets, *remaining)):
             raise RetryLaterError("fewer than half of the hubs are connected")
+        return Empty()
+
+    async def _commit_moves(self, peer: Peer, version: int) -> Empty:
+        """A push writes the core's settings last, so a site with `version` can give it to every hub."""
+        self._leadership.check_can_commit()
+        base = await self._replica.read_snapshot()
+        if version > (state := base.state).release.moves_version:
+            if version > self._context.fleet.settings_version:
+                raise RetryLaterError(f"{self._context.node_id} has yet to receive settings {version}")
+            await self._replica.commit_state(base, state := state.update_release(moves_version=version))
+        if not await self.progress_changed.wait_until(lambda: self.is_release_stored(state), CONFIRMATION_HOLD_S):
+            raise RetryLaterError(f"fewer than half of the hubs have stored the moves of settings {version}")
         return Empty()
 
     async def _store_all_generations(self, base: Snapshot, hub_sets: HubSets) -> bool:

@@ -69,6 +69,7 @@ class ActivationRegister:
                     if (record := self._records.get(tower.id)) and not self._precedes_move(tower.id, record)
                 }
                 self._delete_false_records()
+                self.registry.report_outdated_settings()
                 await self._writer.submit_item(None)
                 await consume_event(fleet_changed, fleet.distribution.poll_interval_s)
 

@@ -1,4 +1,9 @@
-"""A hub machine's calls to the core's registry of the activations that its own records do not cover."""
+"""A hub machine's calls to the core's registry of the activations that its own records do not cover.
+
+Invariant: a tower receives a move only after a write quorum of hubs stores a `Release.moves_version` that includes it.
+Each registry response states that version. A machine with older settings confirms no placement, passes on no
+`CoreBound` and accepts no guest's activation, because the core's own settings and registry may lack the move too.
+"""
 
 import asyncio
 import contextlib
@@ -9,6 +14,7 @@ from typing import TypeVar
 from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.generation.messages import Activation
 from cellcascade.generation.registry_messages import (
+    COMMIT_MOVES,
     MAX_REGISTRATION_COUNT,
     READ_REGISTRY,
     REGISTER_ACTIVATIONS,
@@ -42,22 +48,29 @@ class RegistryClient:
         """The site that answered last."""
         self.registrations = Coalescer(self._register_activations)
         """Takes a tower ID and its activation. Returns the core's `min_generation` by ID of each registered tower."""
+        self._move_commits = Coalescer(self._send_moves_version)
+        self._committed_version = 0
+        """The newest settings version for which COMMIT_MOVES has succeeded."""
+        context.commit_moves = self._commit_moves
         self._context = context
         self._transport = transport
         self._state = state
         self._request_count = 0
         self._completed_request_count = 0
         """The value of `_request_count` at the start of the last read that got a response."""
+        self._is_status_sufficient = False
+        """Whether the settings from which that read took its placements had every committed move."""
         self._starting_ids: set[str] = set()
         """The towers that have asked for their placement since the last read. Other guests are not read."""
         self._listed_counts: dict[str, tuple[int, float]] = {}
-        """By tower ID, the `rehome_count` in the core's settings, and the start time of the read that returned it."""
+        """By tower ID, the higher `rehome_count` of the core's and this machine's settings, and the time of that read."""
         self._changed = Notifier()
         self._tasks = asyncio.TaskGroup()
 
     async def run(self) -> None:
         async with self._tasks as tasks:
             tasks.create_task(self.registrations.run())
+            tasks.create_task(self._move_commits.run())
             while True:
                 await self._read_registry()
 
@@ -66,6 +79,26 @@ class RegistryClient:
         release = self._state.release
         return release is not None and (release.fleet_format >= FLEET_FORMAT or bool(self.leader_id))
 
+    def report_outdated_settings(self) -> None:
+        version = self.status.moves_version
+        explanation = f"this machine lacks the moves of settings version {version}; run `cellcascade fleet push`"
+        self._context.set_condition("settings_outdated", explanation if self._get_applied_version() < version else None)
+
+    def _get_applied_version(self) -> int:
+        context = self._context
+        return context.settings_version if context.has_reverted_settings else context.fleet.settings_version
+
+    async def _commit_moves(self, version: int) -> bool:
+        is_core_older = self._state.release is not None and not self.has_registry()
+        if version > self._committed_version and not is_core_older:
+            await self._move_commits.submit_item(version)
+        return version <= self._committed_version or is_core_older
+
+    async def _send_moves_version(self, versions: list[int]) -> None:
+        version = max(versions)
+        if version > self._committed_version and await self._call_leader(COMMIT_MOVES, version) is not None:
+            self._committed_version = version
+
     def request_placement(self, tower_id: str) -> None:
         """Start a read that includes `tower_id`."""
         self._starting_ids.add(tower_id)
@@ -73,7 +106,7 @@ class RegistryClient:
         self._changed.notify_waiters()
 
     def get_placement_age_s(self, tower_id: str, activation: Activation) -> float:
-        """Return how long ago the core's settings were seen to list no later move than `activation` states."""
+        """Return how long ago the settings were seen to list no later move than `activation` states."""
         if not self.has_registry() or len(self._context.fleet.hubs) == 1:
             return 0.0
         count, read_time = self._listed_counts.get(tower_id, (0, -math.inf))
@@ -83,6 +116,7 @@ class RegistryClient:
         """Return True if `status` is now newer than the call, False if the hub has lost the core, and else None.
 
         `hold_s` is that of the tower's poll. If it is 0, the wait is too short to show that no site responds.
+        A machine that lacks a move answers as if it had lost the core.
         """
         self._request_count += 1
         self._changed.notify_waiters()
@@ -93,10 +127,11 @@ class RegistryClient:
             return self._completed_request_count >= request_count
 
         if await self._changed.wait_until(is_complete, timeout_s if hold_s else min(timeout_s, MAX_PLAIN_POLL_WAIT_S)):
-            return True
+            return self._is_status_sufficient
         if hold_s and self._is_cut_off():
             return False
-        return await self._changed.wait_until(is_complete, max(hold_s - timeout_s, 0)) or None
+        is_read = await self._changed.wait_until(is_complete, max(hold_s - timeout_s, 0))
+        return self._is_status_sufficient if is_read else None
 
     def is_guest(self, tower_id: str, activation: Activation) -> bool:
         """While a tower moves to or from its standby, its settings and this hub's disagree about that."""
@@ -117,12 +152,13 @@ class RegistryClient:
             tower.id: Placement(tower.rehome_count, fleet.standby_hub_ids.get(tower.id, ""))
             for tower in (*fleet.towers_by_hub_id[hub_id], *guests)
         }
+        version = self._get_applied_version()
         if status := await self._call_leader(READ_REGISTRY, placements):
             self.status, self._completed_request_count = status, request_count
             self._starting_ids -= placements.keys()
-            self._listed_counts |= {
-                key: (status.listed_counts.get(key, item.rehome_count), start_time) for key, item in placements.items()
-            }
+            self._is_status_sufficient = version >= status.moves_version
+            for key, item in placements.items() if self._is_status_sufficient else ():
+                self._listed_counts[key] = max(status.listed_counts.get(key, 0), item.rehome_count), start_time
             self._changed.notify_waiters()
         await asyncio.sleep(MIN_READ_INTERVAL_S)
         await self._changed.wait_until(lambda: self._request_count > request_count, READ_INTERVAL_S)
@@ -131,8 +167,11 @@ class RegistryClient:
         newest = dict(sorted(items, key=lambda item: item[1].generation))
         activations = dict(itertools.islice(newest.items(), MAX_REGISTRATION_COUNT))
         guest_ids = frozenset(key for key, item in activations.items() if self.is_guest(key, item))
-        result = await self._call_leader(REGISTER_ACTIVATIONS, Registration(activations, guest_ids))
-        return dict.fromkeys(activations.keys() - result.refused_ids, result.min_generation) if result else {}
+        version = self._get_applied_version()
+        if not (result := await self._call_leader(REGISTER_ACTIVATIONS, Registration(activations, guest_ids))):
+            return {}
+        refused_ids = guest_ids if version < result.moves_version else result.refused_ids
+        return dict.fromkeys(activations.keys() - refused_ids, result.min_generation)
 
     async def _call_leader(self, method: Method[RequestT, ResponseT], request: RequestT) -> ResponseT | None:
         """Start a call on each route in turn, without waiting for a dead site.

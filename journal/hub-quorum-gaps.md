@@ -105,7 +105,7 @@ block a tower forever after an undone move; the settings' count falls again. The
 to keep the watermark. The cost is one registry read for a starting tower, and a tower that reboots during its move waits for the new settings.
 
 That rule trusts the core's settings, which an old disk can lack. A random test then found a former hub that had become the standby, and so accepted the restored tower as a guest.
-A machine now refuses an activation with a lower count than its own settings list. If the core and either former hub lack the move, that hub still accepts it, which remains an expected failure.
+A machine now refuses an activation with a lower count than its own settings list. If the core and either former hub lack the move, that hub still accepted it; [the last section](#a-move-that-a-restored-core-has-forgotten) closes that.
 
 At `4338b2d4`, the seed also reported a delta in no generation. That was a consequence: a run stops waiting at its first violation, and the final
 check then ran 1 s before the fold. With the first violation suppressed, all 53 acknowledged deltas were folded.
@@ -134,5 +134,20 @@ The guarantees tolerate one old disk in a hub, not three. The simulation adds th
 
 ## A move that a restored core has forgotten
 
-The remaining case of two restores needs the core to know that its settings are old. Not built yet: a push with a move would first commit its settings version at a write quorum
-of hubs, as a push that revokes does, and a core with a lower version would confirm no placement. The registry cannot do that, because a recovery loses it, and the new hub may be cut off.
+The remaining case of two restores needs a node that knows that its settings are old. The registry cannot tell it, because a recovery loses the registry, and the new hub may be cut off.
+So the release holds the settings version of the newest move, and a write quorum of hubs stores it before any tower receives that move.
+
+| Who commits the version | Outcome |
+| --- | --- |
+| The push, before it sends the settings | After an interruption or without a quorum, the committed version exists nowhere, and no rebooted tower is confirmed until the next push |
+| The push, afterwards, as for a revocation | Towers have moved by then, so an interrupted push leaves the gap open |
+| The core, when it registers the first activation at the new hub | Too late: polls alone give the new hub a record that bounds the tower |
+| **The hub that is about to pass the move to a tower** | Chosen. It already waits there for its second machine. An interrupted push finishes by itself, and revocations in the same push do not wait |
+
+| Who compares it with its settings | Outcome |
+| --- | --- |
+| The core | After a restore of the core, no rebooted tower of any hub would serve until the next push |
+| **Each hub machine** | Chosen. A machine with that version lists the moves of its own towers and guests, whatever the core's settings are. Only a hub that has missed the push too must wait |
+
+A machine with older settings answers as if it had lost the core, so its towers still start from the records of both hubs. `revocations_version` could have served as the field,
+but a hub would then also wait after a push without a move. The cost: a move needs a leading site and half of the hubs, or `--force`.

@@ -75,7 +75,7 @@ class SettingsSync:
         return (forwarded or package).restrict_to_node(peer.node_id)
 
     async def _check_recorded(self, version: int) -> None:
-        """Raise RetryLaterError unless two machines of this hub have confirmed `version`, and the core has committed it.
+        """Raise RetryLaterError unless two machines of this hub have confirmed `version`, and the core has stored it.
 
         Any two machines then include one that withholds the records from before the move, which a restored tower needs.
         Every other machine learns from the core whether its settings lack the move (`RegistryClient`).

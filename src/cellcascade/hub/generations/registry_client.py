@@ -63,7 +63,7 @@ class RegistryClient:
         self._starting_ids: set[str] = set()
         """The towers that have asked for their placement since the last read. Other guests are not read."""
         self._listed_counts: dict[str, tuple[int, float]] = {}
-        """By tower ID, the higher `rehome_count` of the core's and this machine's settings, and the time of that read."""
+        """By tower ID, the higher `rehome_count` of the core's and this machine's settings, and the read time."""
         self._changed = Notifier()
         self._tasks = asyncio.TaskGroup()
 

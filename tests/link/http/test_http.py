@@ -240,6 +240,12 @@ async def test_concurrent_and_abandoned_calls_to_a_site_share_one_connection(net
     assert transport._connector.connection_count == 1
 
 
+async def test_refused_connection_names_the_address_without_an_object_repr(network):
+    transport = await create_transport(network)
+    with pytest.raises(UnreachableError, match=r"^cannot reach core: [^<]* [\d.]+:\d+ [^<]+$"):
+        await transport.call_method("core", ECHO, EchoRequest(), 20)
+
+
 async def test_channel_is_replaced_after_a_restart_of_the_peer_or_a_long_silence(network, monkeypatch):
     monkeypatch.setattr(transport_module, "BUSY_SITE_EXTENSION_S", 0)
     monkeypatch.setattr(channel, "MAX_SILENCE_S", 0.01)

@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import re
 import socket
 import ssl
 import struct
@@ -312,7 +313,8 @@ class HttpTransport(Transport):
         except TimeoutError as error:
             raise UnreachableError(f"{peer_id} did not respond to {url} after {timeout_s} s") from error
         except (aiohttp.ClientError, OSError, ValueError) as error:
-            raise UnreachableError(f"cannot reach {peer_id}: {error}") from error
+            reason = re.sub(r" ssl:<[^>]*>", "", str(error))  # aiohttp includes the repr of the SSL context.
+            raise UnreachableError(f"cannot reach {peer_id}: {reason}") from error
         finally:
             self._site_timeouts[peer_id].pop(timeout, None)
 

@@ -76,6 +76,7 @@ Each entry has a problem, the options that were tried, and their figures at that
 - [A second runtime for int8](litert.md)
 - [Loss recovery without a round trip](loss-recovery.md)
 - [Imports and deltas that the quorum still lost](lost-imports-and-deltas.md)
+- [A shorter manual, and the details that left it](manual.md)
 - [Model runtimes](model-runtime.md)
 - [Operator roles that an earlier release cannot misread](operator-roles.md)
 - [What the operator sees during a failure](operator-view.md)

@@ -59,7 +59,7 @@ At most two polls per site are pending. Without that limit, they would queue wit
 
 ## Growth of the ledger
 
-Synthetic ledgers of 9,000 towers with 20, 60 and 260 boots each, two ranges a boot, gave the table in `docs/core.md`
+Synthetic ledgers of 9,000 towers with 20, 60 and 260 boots each, two ranges a boot, gave the figures below
 (one run each, on shared CPUs). The limits that they could reach:
 
 - etcd holds only a hash, and blobs travel in chunks, so neither bounds the size. Towers never fetch the ledger.

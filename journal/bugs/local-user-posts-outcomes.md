@@ -1,6 +1,6 @@
 # Any local user could train the model over HTTP
 
-Found by a model that compared the documents with the brief. The native socket is restricted to a group, but `POST
+Found by a model that compared the documents with the requirements. The native socket is restricted to a group, but `POST
 /outcomes` on the loopback port accepted everyone.
 
 **Cause.** TCP has no peer credentials.

@@ -95,6 +95,7 @@ Each entry has a problem, the options that were tried, and their figures at that
 - [Serving precision](serving-precision.md)
 - [Sending settings and keys down the tree](settings-distribution.md)
 - [What the deterministic simulation runs](simulation.md)
+- [A lost hub site at full load, and a hub with 600 towers](site-loss-at-full-load.md)
 - [Checking the code against its platforms](source-review.md)
 - [A `publish` does not undo another](stale-exports.md)
 - [The lower bound of a rebooted tower that has two hubs](standby-activation-bound.md)

@@ -3,8 +3,10 @@ import pytest
 from cellcascade.admin.training_data.radio import RadioSimulator
 from cellcascade.lab.scenario.file import ModelSettings
 from cellcascade.lab.workload.models import load_pair, train_pair
+from cellcascade.model.format.rows import allocate_rows
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.runtime import compute_all_logits
+from cellcascade.model.training.distillation import attach_fallback_models
 from cellcascade.model.training.pair import check_model_pair
 
 WORKLOAD = RadioSimulator()
@@ -29,6 +31,12 @@ def test_dense_model_is_fitted_calibrated_and_fully_trainable(tmp_path):
     probabilities, _, is_low = gate.evaluate_tower(logits, rows.decision_types, rows.features)
     assert (probabilities.argmax(axis=1) == rows.labels).mean() > 0.6
     assert is_low.mean() == pytest.approx(0.05, abs=0.025)
+
+
+def test_first_pair_keeps_its_fallback_models_through_rounding(tmp_path):
+    pair = create_pair(tmp_path, tower_dense_width=272, tower_precision="int8")
+    no_rows = allocate_rows(0, WORKLOAD.hub_feature_count)
+    assert all(gate.fallback for gate in attach_fallback_models(pair, no_rows).gates)
 
 
 def test_two_architectures_for_the_hub_model_are_refused():

@@ -23,6 +23,7 @@ from cellcascade.model.onnx.weight_grids import find_weight_grids
 from cellcascade.model.serving.int8_runtime import select_int8_runtime
 from cellcascade.model.spec import Floats, LabelledRows, Model, ModelPair, Precision
 from cellcascade.model.training.calibration import calibrate_gates
+from cellcascade.model.training.distillation import replace_teacher
 from cellcascade.model.training.pair import train_model_pair
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
@@ -69,6 +70,7 @@ def train_pair(
         gates = calibrate_gates(tower, hub, calibration_rows, settings.low_confidence_share)
     if first is None:
         tower, hub = (round_model(model, find_weight_grids(model)) for model in (tower, hub))
+        gates = tuple(replace_teacher(gate, tower) for gate in gates)
     blobs = _open_blobs(plan_directory)
     return StoredPair(save_model(blobs, tower), save_model(blobs, hub), gates)
 

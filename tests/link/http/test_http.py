@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import socket
 import time
 from random import Random
@@ -15,7 +16,7 @@ from cellcascade.link.budget.http_budget import compute_chunk_bytes, compute_sha
 from cellcascade.link.http import channel, retransmissions
 from cellcascade.link.http import server as server_module
 from cellcascade.link.http import transport as transport_module
-from cellcascade.link.http.protocol import MAX_BODY_BYTES
+from cellcascade.link.http.protocol import CHANNEL_PATH, MAX_BODY_BYTES
 from cellcascade.link.http.server import HttpServer
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.identity.credentials import CA_CERTIFICATE_FILE, load_credentials
@@ -266,6 +267,27 @@ async def test_channel_is_replaced_after_a_restart_of_the_peer_or_a_long_silence
             await transport.call_method("core", ECHO, EchoRequest(delay_s=600), 0.05)
     await transport.call_method("core", ECHO, EchoRequest(), 20)
     assert transport._connector.connection_count == 3
+
+
+async def test_connection_that_closes_before_its_channel_opens_logs_no_exception(network, caplog):
+    """After a partition, a site reads the opening of a channel together with the close of its connection."""
+    closed_transports = []
+
+    class ClosingServer(HttpServer):
+        def _authenticate_peer(self, request):
+            peer = super()._authenticate_peer(request)
+            if not closed_transports:
+                assert request.path == CHANNEL_PATH
+                closed_transports.append(request.transport)
+                request.transport.close()
+            return peer
+
+    await network.start_component("core", ClosingServer(*network.create_node("core"), network.router))
+    transport = await create_transport(network)
+    with contextlib.suppress(UnreachableError):
+        await transport.call_method("core", ECHO, EchoRequest(), 20)
+    assert await transport.call_method("core", ECHO, EchoRequest(), 20) == EchoResponse("a0", b"")
+    assert [record.exc_info for record in caplog.records if record.exc_info] == []
 
 
 async def test_site_skips_a_call_that_was_abandoned_before_its_admission(network):

@@ -90,7 +90,10 @@ class HttpServer:
         websocket = web.WebSocketResponse(
             receive_timeout=IDLE_CONNECTION_TIMEOUT_S, compress=False, max_msg_size=2 * MAX_CHANNEL_BODY_BYTES
         )
-        await websocket.prepare(request)
+        try:
+            await websocket.prepare(request)
+        except ConnectionError as error:  # The caller has disconnected. aiohttp would log this as a defect.
+            raise web.HTTPServiceUnavailable from error
         awaited_ids: set[int] = set()
         slots = asyncio.Semaphore(MAX_CHANNEL_CALL_COUNT)
 

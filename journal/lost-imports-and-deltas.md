@@ -68,6 +68,14 @@ and lost the acknowledgement's file. The delta then looked new to the rebuilt hu
 
 The rule reads the hub's own settings, so it misses the case in which the rebuilt hub has learned neither move.
 
+## A rebuilt hub refused a delta that the core had forgotten
+
+In seed 599, a tower with an old disk offered a delta without its acknowledgement, 11 hours after its fold. Its hub had been rebuilt 26 s earlier, and had not sent the
+inventory whose answer carries the horizon. The hub asked the core before it refused, but the ledger had forgotten the ID, so the tower got `stale` for a folded delta.
+
+A ledger's silence proves nothing below its horizon. The same lookup now returns the hub's own horizon, and the answer below it is `expired`. Waiting for the first
+inventory instead would leave a gap for a hub with old images, and would delay refusals that need no core.
+
 ## What the checker excuses
 
 | Case | Now | Reason |

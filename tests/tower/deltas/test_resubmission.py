@@ -11,6 +11,7 @@ from cellcascade.config.deltas import DeltaSettings
 from cellcascade.core.recovery.inventory_service import InventoryService
 from cellcascade.delta.records import parse_delta_id
 from cellcascade.delta.upload import RESUBMIT_DELTA, Acknowledgement, DeltaHeader
+from cellcascade.hub.deltas.submitter import DeltaSubmitter
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.signer import SimulatedSigner
 from cellcascade.link.rpc import RejectedError
@@ -290,6 +291,27 @@ async def test_rebuilt_hub_does_not_refuse_a_folded_delta_whose_acknowledgement_
     await wait_for_release(core)
     assert [event["reason"] for event in core.list_events("delta_discarded")] == ["expired"]
     assert count_folds(core, delta_id) == 1
+
+
+@run_on_two_hubs
+async def test_rebuilt_hub_does_not_refuse_a_forgotten_delta_before_it_has_learned_its_horizon(core, monkeypatch):
+    set_fleet(core, deltas=DeltaSettings(verdict_retention_generations=4))
+    core.network.add_node("t1", run_tower)
+    delta_id = await seal_delta(core, "t0")
+    tower = core.nodes["t0"]
+    old_files = {name: data for name, data in tower.disk.files.items() if name != f"acknowledgements/{delta_id}"}
+    await advance_head(core, 8)
+    assert delta_id not in core.get_snapshot().ledger and count_folds(core, delta_id) == 1
+    tower.power_off()
+    tower.disk.restore_files(old_files)
+    monkeypatch.setattr(DeltaSubmitter, "_report_inventory", mock.AsyncMock())
+    destroy_hub(core)
+    rebuild_hub(core)
+
+    tower.restart()
+
+    await wait_for_release(core)
+    assert [event["reason"] for event in core.list_events("delta_discarded")] == ["expired"]
 
 
 @pytest.mark.parametrize("has_moved", [False, True])

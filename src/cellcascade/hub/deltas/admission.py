@@ -365,7 +365,8 @@ class DeltaAdmission:
         if reason is not RefusalReason.INVALID and not self._replica.has_seen_all_offers(header):
             if not (overlap := await self._submitter.lookups.submit_item(header)).is_complete:
                 raise RetryLaterError(f"the core has not confirmed that it lacks {header.id}")
-            if header.id in (*overlap.folded, *overlap.queued) or self._may_be_at_other_hub(header):
+            is_forgotten = header.base_generation < overlap.horizons.get(self._get_hub_id(), 0)
+            if is_forgotten or header.id in (*overlap.folded, *overlap.queued) or self._may_be_at_other_hub(header):
                 if not self._replica.has_recovered_peer():
                     raise RetryLaterError(f"a recovering peer may have the verdict on {header.id}")
                 raise _ForgottenVerdictError

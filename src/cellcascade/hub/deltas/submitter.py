@@ -78,7 +78,8 @@ class DeltaSubmitter:
         """Returns what the core has of the concurrent callers' deltas."""
 
     async def _look_up_deltas(self, headers: list[DeltaHeader]) -> Overlap:
-        hub_ids = sorted({header.acknowledgement.hub_id for header in headers if header.acknowledgement})
+        own_id = self._context.fleet.get_hub(self._context.node_id).id
+        hub_ids = sorted({header.acknowledgement.hub_id if header.acknowledgement else own_id for header in headers})
         offer = BatchOffer([header.id for header in headers], origin_hub_ids=hub_ids)
         for site_id, transport in self._list_routes():
             with contextlib.suppress(CallError):

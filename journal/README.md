@@ -29,6 +29,7 @@ Each entry has a problem, the options that were tried, and their figures at that
 - [Replicating deltas without a leader](delta-replication.md)
 - [Serving dense models](dense-models.md)
 - [A destroyed hub site lost its acknowledged deltas](destroyed-hub-deltas.md)
+- [A destroyed hub's delta outlived the weights of its lineage](lineage-tips.md)
 - [Canaries download first](download-scheduling.md)
 - [One schedule per tower](escalation-schedule.md)
 - [Running etcd on disks that go back in time](etcd-recovery.md)

@@ -106,4 +106,4 @@ fault. `promote` now waits for its release first.
 
 With `--rollouts`, seeds 2048 and 73451 at `427eeca2` leave an acknowledged delta unfolded on its tower. In both, the core has no archive, the only hub is destroyed five or six times, and the
 extra operator makes more than eight imports and rollbacks before the delta's fold. The weights of its lineage then exist nowhere. `docs/guarantees.md` had
-blamed only an absent tower for that. The checker does not excuse it. Two fixes remain to be tried: an archive by default, or keeping a lineage while a tower reports a delta of it.
+blamed only an absent tower for that. The checker does not excuse it. [Each served lineage now has a branch tip](lineage-tips.md).

@@ -201,7 +201,7 @@ READ_ARCHIVED_MANIFEST = Method(
     "operator.archived_manifest.v1", int, Manifest, _OPERATOR, operator_role=OperatorRole.VIEWER
 )
 READ_ARCHIVED_BLOB = Method(
-    "operator.archived_blob.v1", BlobRequest, BlobChunk, _OPERATOR, operator_role=OperatorRole.VIEWER
+    "operator.archived_blob.v1", BlobRequest, BlobChunk, (*_OPERATOR, Role.CORE), operator_role=OperatorRole.VIEWER
 )
 """Every site serves these two from its own archive."""
 LOOK_UP_DELTA = Method("operator.delta.v2", DeltaId, DeltaReport, _OPERATOR, operator_role=OperatorRole.VIEWER)

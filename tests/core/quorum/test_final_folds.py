@@ -50,7 +50,7 @@ async def test_fold_that_one_of_three_hubs_stores_is_not_used(core):
     await asyncio.sleep(3 * PERIOD_S)
 
     release = await core.get_release()
-    assert (release.head, release.released, release.pending_folds, release.branch_tips) == (2, 1, (2,), ())
+    assert (release.head, release.released, release.pending_folds, release.branch_tips) == (2, 1, (2,), (1,))
     assert "generations [2]" in await get_condition(core, "fold_not_final")
     assert has_deltas(core) and (await core.client.look_up_delta(delta.id)).state == "queued"
     index = await write_backup(core.client, VirtualDisk())
@@ -82,7 +82,7 @@ async def test_rollback_reaches_the_connected_hub_without_a_quorum_and_while_a_f
     disconnect_machines(core, [])
     assert await find_generation(core, delta) == 3
     state = core.get_snapshot().state
-    assert (state.release.released, state.get_verdict(3), state.release.branch_tips) == (4, "withheld", (3,))
+    assert (state.release.released, state.get_verdict(3), state.release.branch_tips) == (4, "withheld", (1, 3, 4))
 
 
 @run_on_core(run_simulated_hub)

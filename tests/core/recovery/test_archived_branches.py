@@ -55,7 +55,7 @@ def test_tip_without_an_audit_blob_is_archived_and_holds_no_round(core_ids, is_c
 
         await fold_into_new_lineage(core, 3)
 
-        assert [event["generation"] for event in core.list_events("branch_archived")] == [number]
+        assert [event["generation"] for event in core.list_events("branch_archived")] == [1, number]
         await core.client.roll_back(to=number)
         assert await count_folds(core, delta, pair) == 1
 

@@ -136,7 +136,7 @@ async def test_two_cores_that_exclude_different_hubs_issue_no_number_twice_and_a
 
 
 @pytest.mark.parametrize("is_hub_connected", [True, False])
-@run_on_core(run_simulated_hub)
+@run_on_core(run_simulated_hub, retained_branches=1)  # The hub then drops generation 1.
 async def test_pin_and_validation_set_are_reported_as_lost_until_a_restore(core, is_hub_connected):
     for seed in range(1, 8):
         await core.client.publish_models(build_pair(seed), True, True)
@@ -162,7 +162,7 @@ async def test_pin_and_validation_set_are_reported_as_lost_until_a_restore(core,
 
 
 @pytest.mark.parametrize("is_confirmed", [True, False])
-@run_on_core(run_simulated_hub)
+@run_on_core(run_simulated_hub, retained_branches=1)  # The hub then drops generation 1.
 async def test_rolled_back_content_is_not_released_again(core, is_confirmed):
     for seed in range(1, 8):
         await core.client.publish_models(build_pair(seed), True, True)

@@ -45,13 +45,14 @@ async def test_deltas_outlast_two_core_losses_after_an_import_of_a_hub_model(cor
     for seed in range(later_import_count):
         await asyncio.sleep(5)
         await core.client.publish_models(build_pair(2 + seed), True, True)
-    assert list_containing_tips(core, delta) == [2]
+    assert list_containing_tips(core, delta) == [2, 3]
 
     for _ in range(2):
         await lose_core_disks(core)
 
-        (tip,) = list_containing_tips(core, delta)
-        assert await count_folds(core, delta, build_pair(), tip) == 1
+        tips = list_containing_tips(core, delta)
+        assert [core.get_snapshot().manifests[tip].lineage for tip in tips] == [1, 3]
+        assert [await count_folds(core, delta, build_pair(), tip) for tip in tips] == [1, 1]
 
 
 @run_on_core(core_ids=("east",))
@@ -98,7 +99,7 @@ async def test_export_that_is_published_after_other_models_keeps_its_deltas(core
 
     await core.fold_deltas(build_delta(1, lineage))
 
-    assert list_containing_tips(core, delta) == [lineage + 1]
+    assert list_containing_tips(core, delta) == [2, lineage + 1]
 
 
 @run_on_core(core_ids=("east",))
@@ -161,9 +162,9 @@ async def test_tip_outlasts_the_manifest_of_an_import_with_an_empty_ledger(core,
 async def test_fold_into_an_import_with_an_empty_ledger_replaces_no_later_rollback(core, monkeypatch):
     delta, lineage = await publish_with_empty_ledger(core, monkeypatch)
     rollback = await core.client.roll_back(2)
-    assert list_containing_tips(core, delta) == [rollback]
+    assert list_containing_tips(core, delta) == [2, rollback]
 
     await core.fold_deltas(build_delta(1, lineage))
     await core.wait_for_head(rollback + 2)  # It repeats the rollback after the withheld fold.
 
-    assert list_containing_tips(core, delta) == [rollback + 2] and core.get_snapshot().head.restores == rollback
+    assert list_containing_tips(core, delta) == [2, rollback + 2] and core.get_snapshot().head.restores == rollback

@@ -104,4 +104,4 @@ async def test_tips_with_the_served_tower_model_can_leave_at_the_branch_limit(co
         lineage = await core.client.roll_back(1)
     await asyncio.sleep(PERIOD_S)
 
-    assert core.get_snapshot().state.branch_tips == (lineage - 3, lineage - 1)
+    assert core.get_snapshot().state.branch_tips == (lineage - 1, lineage)

@@ -415,30 +415,74 @@ async def test_delta_of_a_lineage_that_only_other_hubs_keep_is_folded(core, is_c
     assert count_folds(core, delta_id) == 1
 
 
-@pytest.mark.parametrize("has_archive", [False, True])
-@run_on_core(run_simulated_hub, retained_branches=1, retained_generations=2)
-async def test_delta_of_an_expired_lineage_is_folded_from_the_archive_or_stays_on_its_tower(core, has_archive):
-    delta_id = await seal_delta(core, "t0")
-    core.nodes["t0"].power_off()
+async def replace_lineages(core, count):
+    for seed in range(1, count + 1):
+        await core.client.publish_models(build_pair(seed), skip_validation=True, skip_canary=True)
+
+
+async def replace_hub(core):
+    count = len(core.list_events("generations_stored"))
     destroy_hub(core)
     rebuild_hub(core)
-    for seed in range(1, 6):
-        await core.client.publish_models(build_pair(seed), skip_validation=True, skip_canary=True)
-    assert 1 not in core.get_snapshot().find_lineage_heads()
-    destroy_hub(core)  # Its workers still had generation 1.
-    rebuild_hub(core)
-    for core_id in () if has_archive else CORE_IDS:
-        core.nodes[core_id].archive.restore_files({})
+    await wait_until(lambda: len(core.list_events("generations_stored")) == count + len(MACHINE_IDS))
+
+
+@pytest.mark.parametrize("is_core_lost", [False, True])
+@pytest.mark.parametrize("first_change", ["import", "import of the same tower model", "rollback"])
+@run_on_core(run_simulated_hub, retained_generations=2)
+async def test_delta_is_folded_after_many_lineages_without_an_archive(core, first_change, is_core_lost):
+    core.network.has_core_archive = False
+    for core_id in CORE_IDS:
+        core.nodes[core_id].restart()
+    await core.get_leader_id()
+    if first_change != "import":  # The next lineage's first fold then contains this lineage's only tip.
+        await core.fold_deltas(build_delta(1, tower_id="t1"))
+    delta_id = await seal_delta(core, "t0")
+    core.nodes["t0"].power_off()
+    await replace_hub(core)
+    if first_change == "rollback":
+        await replace_lineages(core, 1)
+        lineage = await core.client.roll_back(2)
+    elif first_change != "import":
+        pair = await core.client.fetch_pair(core.get_snapshot().released)
+        lineage = await core.client.publish_models(pair, skip_validation=True, skip_canary=True)
+    if first_change != "import":
+        await core.fold_deltas(build_delta(2, lineage=lineage, tower_id="t1"))
+    await replace_lineages(core, 12)
+    await replace_hub(core)
+    if is_core_lost:
+        restore_disks(core)
+        await wait_until(lambda: core.list_events("read_back_finished"))
+        await replace_hub(core)
 
     core.nodes["t0"].restart()
 
-    if has_archive:
-        await wait_for_release(core)
-        assert count_folds(core, delta_id) == 1
-    else:
-        await asyncio.sleep(5 * PERIOD_S)
-        assert core.nodes["t0"].disk.list_files("outbox") == [str(delta_id)]
-        assert "a generation of lineage 1" in core.list_events("delta_upload_failed")[-1]["error"]
+    await wait_for_release(core)
+    report = await core.client.look_up_delta(delta_id)
+    assert (report.state, core.get_snapshot().manifests[report.generation].lineage) == ("folded", 1)
+
+
+@pytest.mark.parametrize("gap", [None, "first generation", "leading site"])
+@run_on_core(run_simulated_hub, retained_branches=1, retained_generations=2)
+async def test_delta_of_an_archived_lineage_is_folded(core, gap):
+    await core.fold_deltas(build_delta(1, tower_id="t1"))
+    delta_id = await seal_delta(core, "t0")
+    core.nodes["t0"].power_off()
+    await replace_hub(core)
+    await replace_lineages(core, 5)
+    assert 1 not in core.get_snapshot().find_lineage_heads()
+    await replace_hub(core)  # Its workers still had the lineage.
+    if gap == "leading site":
+        core.nodes[leader_id := await core.get_leader_id()].archive.restore_files({})
+        core.nodes[leader_id].restart()  # It archives the retained generations again.
+        assert await core.get_leader_id() == leader_id
+    for archive in (core.nodes[core_id].archive for core_id in CORE_IDS if gap == "first generation"):
+        archive.restore_files({key: data for key, data in archive.files.items() if not key.startswith("manifests/1.")})
+
+    core.nodes["t0"].restart()
+
+    await wait_for_release(core)
+    assert count_folds(core, delta_id) == 1 and not core.list_events("blobs_lost")
 
 
 @run_on_two_hubs

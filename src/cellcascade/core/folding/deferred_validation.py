@@ -63,8 +63,11 @@ class DeferredValidator:
     async def _validate_import(self, base: Snapshot, number: int) -> None:
         state = base.state
         later_verdicts = _find_later_imports(state, number)
-        if (manifest := _find_hub_model(base, number)) is None:
-            await self._replica.commit_state(base, _remove_import(state, number))
+        if (manifest := _find_hub_model(base, number)) is None:  # An archive or a backup may return it.
+            remaining = {key: baseline for key, baseline in state.unvalidated_imports.items() if key != number}
+            inactive = tuple(sorted({*state.inactive_validations, number}))
+            state = replace(state, unvalidated_imports=remaining, inactive_validations=inactive)
+            await self._replica.commit_state(base, state)
             return
         is_superseded = any(
             verdict != "in_trial" and state.unvalidated_imports.get(key) is None

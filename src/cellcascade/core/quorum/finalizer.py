@@ -12,7 +12,6 @@ from cellcascade.node.context import NodeContext
 CONDITION_NAME = "fold_not_final"
 MIN_DELAY_S = 60.0
 STORED_LINEAGE_COUNT = 4
-"""Every hub keeps a generation of each, because towers offer the deltas of a destroyed hub again."""
 
 
 class FoldFinalizer:
@@ -38,6 +37,8 @@ class FoldFinalizer:
 
     def _list_new_lineages(self) -> list[int]:
         snapshot, release = self._replica.snapshot, self._replica.snapshot.state.release
+        if not self._writer.is_release_stored(snapshot.state):  # A recovery reads the lineage's tip from the release.
+            return []
         served = filter(None, (release.released, release.canary))
         stored = [number for number in served if self._writer.is_generation_stored(snapshot.state, number)]
         return sorted({snapshot.manifests[number].lineage for number in stored}.difference(release.stored_lineages))

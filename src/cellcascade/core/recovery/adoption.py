@@ -4,21 +4,17 @@ import asyncio
 import dataclasses
 from collections.abc import Collection, Iterable
 
-from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.recovery.merge import RETURNED_CAUSE
-from cellcascade.core.release.rollback import load_archived_generation
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
-from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import Manifest
-from cellcascade.link.identity.keyring import Keyring
 from cellcascade.node.context import NodeContext
 
 
@@ -44,13 +40,6 @@ async def adopt_generations(context: NodeContext, replica: Replica, base: Snapsh
     return base
 
 
-async def adopt_archived_generation(context: NodeContext, replica: Replica, keyring: Keyring, number: int) -> None:
-    base = await replica.read_snapshot()
-    _, pair, ledger, signed = await load_archived_generation(context, keyring, base, number)
-    base = await asyncio.to_thread(_retain_generations, context, base.add_manifests([signed]), [number], ledger)
-    await replica.commit_snapshot(base, [encode(ledger), encode(Receipt())], (pair.tower, pair.hub))
-
-
 async def adopt_state(
     context: NodeContext, replica: Replica, base: Snapshot, other: Snapshot, numbers: Collection[int]
 ) -> Snapshot:
@@ -59,9 +48,11 @@ async def adopt_state(
     numbers = [*(number for number in numbers if number not in tips), *(tip for tip in tips if tip in numbers)]
     # Its ledger then also covers those without an exact one.
     if {other.state.release.head, *tips, *other.state.release.pending_folds} <= set(numbers):
-        return await asyncio.to_thread(_retain_generations, context, base, numbers, other.ledger)
-    exact = [number for number in numbers if other.manifests[number].has_exact_ledger]
-    return await adopt_generations(context, replica, base, exact)
+        base = await asyncio.to_thread(_retain_generations, context, base, numbers, other.ledger)
+    else:
+        exact = [number for number in numbers if other.manifests[number].has_exact_ledger]
+        base = await adopt_generations(context, replica, base, exact)
+    return base.retain_lineages(tip for tip in tips if tip in numbers)
 
 
 def build_returned_record(context: NodeContext, state: CoreState, manifest: Manifest) -> ReleaseRecord:
@@ -91,4 +82,5 @@ def _retain_generations(context: NodeContext, base: Snapshot, numbers: Collectio
         recovered_until=base.state.next_generation + settings.retained_generations,
         history=tuple(sorted([*base.state.history, *records], key=lambda record: record.generation)),
     )
-    return dataclasses.replace(base, state=state.update_release(), ledger=base.ledger.merge_ledger(ledger))
+    base = dataclasses.replace(base, state=state.update_release(), ledger=base.ledger.merge_ledger(ledger))
+    return base.retain_lineages(number for number in numbers if base.lacks_lineage_tip(number))

@@ -13,7 +13,7 @@ from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, 
 from cellcascade.generation.manifest import EMPTY_LEDGER, Manifest, Signed
 from cellcascade.generation.messages import READ_BLOB, READ_MANIFESTS, BlobRequest, ManifestRequest
 from cellcascade.generation.signing import verify_record
-from cellcascade.generation.transfer import UnreadableCopyError, download_blob
+from cellcascade.generation.transfer import BlobUnavailableError, ChunkSource, UnreadableCopyError, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.identity.keyring import Keyring
@@ -34,7 +34,9 @@ class GenerationFetcher:
         replica: Replica,
         keyring: Keyring,
         machine_ids: Collection[str],
+        archive: ChunkSource | None = None,
     ) -> None:
+        self._archive = archive
         self._context = context
         self._transport = transport
         self._blobs = replica.blobs
@@ -89,7 +91,7 @@ class GenerationFetcher:
         self._blobs.reduce_import(_PIN_ID, self._pinned_refs)
 
     async def _fetch_blobs(self, optional_refs: Iterable[BlobRef | None], needs_all_peers: bool = False) -> bool:
-        """Download the blobs from the other core nodes, or else from the hubs. Return False if none holds one.
+        """Download the blobs from `archive`, the other core nodes or the hubs. Return False if none holds one.
 
         Raise UnreadableCopyError if the only copy of one may be an unreadable file on this node.
         """
@@ -99,6 +101,10 @@ class GenerationFetcher:
         peer_ids = list_peer_ids(self._context)
         if EMPTY_LEDGER in refs:  # The machines that try an import's hub model do not download its ledger.
             await asyncio.to_thread(blobs.local.write_blob, msgspec.msgpack.encode(Ledger()))
+        if self._archive:
+            for ref in await blobs.list_missing(refs):
+                with contextlib.suppress(BlobUnavailableError):
+                    await download_blob(blobs.local, self._archive, ref)
         missing = await blobs.list_missing(refs)
         all_answers = await asyncio.gather(*(self._probe_nodes(peer_ids, ref, needs_all=False) for ref in missing))
         for ref, peer_answers in zip(missing, all_answers, strict=True):

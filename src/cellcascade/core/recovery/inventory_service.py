@@ -9,15 +9,17 @@ from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.policy.branches import add_branch_tip
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.polling import repeat_step
-from cellcascade.core.recovery.adoption import adopt_archived_generation, adopt_generations
+from cellcascade.core.recovery.adoption import adopt_generations
+from cellcascade.core.recovery.archived_lineages import ArchivedLineages
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.delta.messages import REPORT_INVENTORY, Inventory, InventoryStatus
 from cellcascade.errors import InputError
-from cellcascade.generation.manifest import Manifest, ReadBack
+from cellcascade.generation.manifest import Manifest, ReadBack, Signed
 from cellcascade.generation.quorum import has_recovery_quorum
+from cellcascade.generation.signing import verify_record
 from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Peer, RetryLaterError, Router, Transport
@@ -44,6 +46,7 @@ class InventoryService:
         self._leadership = leadership
         self._intake = intake
         self._keyring = keyring
+        self._archives = ArchivedLineages(context, transport, router, replica, keyring)
         self._holder_ids: dict[int, set[str]] = {}
         """The machines that have offered each generation that the core needs. They repeat their offers."""
         self._min_generation = 0
@@ -111,11 +114,12 @@ class InventoryService:
         return has_quorum or all(self._is_known(base, number) for number in read_back.pending_folds)
 
     def _is_known(self, snapshot: Snapshot, number: int) -> bool:
-        """Return whether the core's ledger lists every delta in generation `number`."""
+        """Return whether the core has every delta in generation `number`, and needs it as no lineage's only tip."""
         if snapshot.state.has_retained(number) or number in self._redundant_numbers:
             return True
-        tips = snapshot.state.branch_tips
-        return number in snapshot.manifests and number not in add_branch_tip(tips, number, snapshot.build_graph())
+        if number not in snapshot.manifests or snapshot.lacks_lineage_tip(number):
+            return False
+        return number not in add_branch_tip(snapshot.state.branch_tips, number, snapshot.build_graph())
 
     def _is_needed(self, snapshot: Snapshot, number: int, is_base: bool) -> bool:
         """`is_base` tells that deltas wait for the lineage of generation `number`. Any other late fold is void."""
@@ -164,13 +168,15 @@ class InventoryService:
         return set[int]().union(*self._missing_lineages.values()) - self._replica.snapshot.find_lineage_heads().keys()
 
     async def _adopt_archived_base(self) -> None:
-        """The generation that began a lineage has the lineage's number. Hubs keep only the recent ones."""
+        """Read a generation of an awaited lineage that no hub offers."""
         is_idle = self._leadership.can_commit() and not (
             self._holder_ids or self._replica.snapshot.state.get_read_back()
         )
-        if is_idle and self._context.archive and (lineages := sorted(self._list_awaited_lineages())):
-            number = self._context.random.choice(lineages)  # One that the archive lacks must not block the others.
-            await adopt_archived_generation(self._context, self._replica, self._keyring, number)
+        if is_idle and (lineages := sorted(self._list_awaited_lineages())):
+            lineage = self._context.random.choice(lineages)  # One that the archives lack must not block the others.
+            signed, archive = await self._archives.find_generation(lineage)
+            fetcher = GenerationFetcher(self._context, self._transport, self._replica, self._keyring, (), archive)
+            await self._read_generation(fetcher, verify_record(signed, Manifest, self._keyring).number, [signed])
 
     async def _adopt_newest_offer(self) -> None:
         self._context.set_condition(CONDITION_NAME, None)
@@ -192,14 +198,16 @@ class InventoryService:
             self._holder_ids.pop(number, None)
 
     async def _adopt_generation(self, number: int, machine_ids: list[str]) -> None:
+        fetcher = GenerationFetcher(self._context, self._transport, self._replica, self._keyring, machine_ids)
+        await self._read_generation(fetcher, number, await fetcher.fetch_manifests(machine_ids, number, 1))
+
+    async def _read_generation(self, fetcher: GenerationFetcher, number: int, manifests: list[Signed]) -> None:
         context, replica = self._context, self._replica
-        fetcher = GenerationFetcher(context, self._transport, replica, self._keyring, machine_ids)
-        manifests = await fetcher.fetch_manifests(machine_ids, number, 1)
         manifest = replica.snapshot.add_manifests(manifests).manifests.get(number)
         if manifest is None or not await fetcher.fetch_generation(manifest):
-            raise RetryLaterError(f"{', '.join(machine_ids)} did not return generation {number}")
+            raise RetryLaterError(f"the nodes that offer generation {number} did not return it")
         base = (await replica.read_snapshot()).add_manifests(manifests)
-        is_base = all(base.manifests[key].lineage != manifest.lineage for key in base.state.retained)
+        is_base = base.lacks_lineage_tip(number) or manifest.lineage not in base.find_lineage_heads()
         ledger = await replica.load_ledger(manifest.ledger, number) if manifest.ledger else base.ledger
         manifests_by_number = base.build_graph().manifests
         is_ledger_exact = not any(manifests_by_number[key].has_superset_ledger for key in base.state.retained)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cellcascade.core.policy.branches import list_contained_tips
 from cellcascade.core.polling import repeat_step
+from cellcascade.core.store.archive_reader import list_archived_manifests
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica
@@ -53,7 +54,7 @@ class BranchLimit:
         if 2 * unserved_count > limit and not await _find_removable_tip(context, base):
             effect = "rounds that need another one are held" if unserved_count >= limit else "learning stops there"
             explanation = (
-                f"{unserved_count} unserved generations hold deltas that no other one contains; the limit is {limit}, "
+                f"{unserved_count} unserved generations are kept for acknowledged deltas; the limit is {limit}, "
                 f"and {effect}; run both sites with --archive, raise release.retained_branches, "
                 "or set release.expire_branches"
             )
@@ -104,11 +105,8 @@ async def find_branch_state(
 def _is_delta_archived(archive: Disk, core_ledger: Ledger, delta_id: DeltaId) -> bool:
     """Search the ledgers of the archived branch tips from the horizon of `delta_id` on. This blocks."""
     horizon = min(ids.horizon for ids in core_ledger.hubs.values() if delta_id in ids)
-    names = [
-        (int(prefix), name) for name in archive.list_files("manifests") if (prefix := name.split(".")[0]).isdecimal()
-    ]
     blobs, covered_numbers = BlobStore(archive, is_archive=True), set()
-    for number, name in sorted((item for item in names if item[0] >= horizon), reverse=True):
+    for number, name in reversed(list_archived_manifests(archive, horizon)):
         with contextlib.suppress(InputError, FileNotFoundError, *DECODE_ERRORS):
             manifest = msgspec.msgpack.decode(decode_signed(archive.read_file(f"manifests/{name}")).body, type=Manifest)
             if manifest.ledger:
@@ -141,9 +139,10 @@ async def _find_removable_tip(context: NodeContext, base: Snapshot) -> tuple[int
     """Return the least recently used tip that may leave, and whether this site's archive has it."""
     release, archive = base.state.release, context.archive
     manifests = base.build_graph().manifests
-    served = {manifests[number].weights_source for number in (release.released, release.head) if number}
+    heads = map(manifests.__getitem__, filter(None, (release.released, release.head)))
+    served = {(manifest.lineage, manifest.weights_source) for manifest in heads}
     for number in base.state.branch_tips:
-        if manifests[number].weights_source not in served:
+        if (manifests[number].lineage, manifests[number].weights_source) not in served:
             name = f"manifests/{number}.{compute_manifest_hash(base.signed_manifests[number])}"
             is_archived = False
             with contextlib.suppress(OSError):  # A failing archive must not stop the rounds of other lineages.

@@ -439,7 +439,7 @@ def _check_unpaused_canary(state: CoreState) -> None:
 def _list_repeated_generations(base: Snapshot, pair: ModelPair) -> list[Manifest]:
     """Return the retained generations with the tower model of `pair`, whose deltas the import therefore contains.
 
-    A fold into the import replaces the branch tip whose ledger it inherits, so the tips come first.
+    The import inherits the ledger of the first one. The branch tips come first, because they have the most deltas.
     """
     tower_spec, tips = compute_spec_ref(pair.tower.spec), base.state.branch_tips
     final = [key for key in base.state.retained if key not in base.state.release.pending_folds]

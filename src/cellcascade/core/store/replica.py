@@ -206,6 +206,7 @@ class Replica:
             timeout_s = priority[1] - asyncio.get_running_loop().time()
             await self.snapshot_changed.wait_until(lambda: self._priority is not priority, timeout_s)
         self.check_format()
+        state = base.replace_state(state).retain_lineages((state.release.released, state.release.canary)).state
         for number in base.expired_tips:  # Logged first, because the process may end just after the commit.
             self._context.log.emit_event("branch_expired", generation=number, kept=state.release.branch_tips)
         previous = self.snapshot.state

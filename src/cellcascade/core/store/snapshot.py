@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from cellcascade.core.policy.branches import add_branch_tip
+from cellcascade.core.policy.branches import add_branch_tip, add_lineage_tip
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.ledger import Ledger
@@ -68,6 +68,22 @@ class Snapshot:
     def retain_branch(self, number: int) -> "Snapshot":
         """Return a base whose branch tips contain the deltas of generation `number`."""
         return self.replace_branch_tips(add_branch_tip(self.state.branch_tips, number, self.build_graph()))
+
+    def retain_lineages(self, numbers: Iterable[int | None]) -> "Snapshot":
+        """Return a base with a branch tip in the lineage of each of `numbers` that it retains."""
+        tips = self.state.branch_tips
+        for number in numbers:
+            if number and number in self.state.retained:
+                tips = add_lineage_tip(tips, number, self.manifests)
+        if tips == self.state.branch_tips:
+            return self
+        return self.replace_state(self.replace_branch_tips(tips).state.update_release())
+
+    def lacks_lineage_tip(self, number: int) -> bool:
+        """Return whether generation `number` was a tip before a recovery, and its lineage has none now."""
+        read_back, tips = self.state.release.read_back, self.state.branch_tips
+        is_unread = read_back is not None and number in read_back.tips
+        return is_unread and add_lineage_tip(tips, number, self.manifests) != tips
 
     def replace_branch_tips(self, tips: Sequence[int]) -> "Snapshot":
         exact = tuple(tip for tip in tips if self.manifests[tip].has_exact_ledger)

@@ -206,10 +206,7 @@ class GenerationRetention:
         ranked = sorted(lineages, key=lambda number: (number in self._state.stored, number))
         bases, pending = {lineages[number]: number for number in ranked}, self.list_pending_lineages()
         needed = {number for lineage, number in bases.items() if pending is None or lineage in pending}
-        # Towers offer the deltas of a destroyed hub again. If the core is lost too, only other hubs have their base.
         manifests, release = self._store.manifests, self._state.release
-        recent = {number for lineage, number in bases.items() if release and lineage in release.stored_lineages}
-        needed.update(number for number in recent & manifests.keys() if manifests[number].kind != "learned")
         # An import adds no deltas, so it is offered only if the core may have lost it.
         first = release.min_generation if release else math.inf
         imports = {number for number in manifests if number >= first and manifests[number].kind == "import"}
@@ -222,7 +219,7 @@ class GenerationRetention:
         served = [number for number in state.loaded if state.release and number <= state.release.released]
         if manifest := self._store.manifests.get(max(served, default=0)):  # Releases may outpace the uplink.
             copies[manifest.number] = manifest.lineage
-        # A resubmitted delta may belong to a lineage that has no branch tip.
+        # A resubmitted delta may belong to a lineage whose branch tips are archived.
         lineages = {*copies.values(), *state.stored.values()}
         numbers = [
             *self._list_release_generations(),

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from cellcascade.admin.plan import HubPlan, RolePlan
 
 _GPU_NOTE = "The hub model needs a GPU. Its figures are computed, and have never been measured on one."
-_MODEL_HELP = "A model to measure instead of using [capacity], given as for `publish`."
+_MODEL_HELP = "A model to measure instead of using the `capacity` table, given as for `publish`."
 
 
 def show_plan(

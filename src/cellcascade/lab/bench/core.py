@@ -125,7 +125,7 @@ async def _measure_rounds(
     core: CoreProcesses, pair: ModelPair, templates: list[Batch], round_count: int, report: Callable[[str], None]
 ) -> CoreResult:
     hubs, rounds = core.fleet.hubs, []
-    async with core.run_stub_hubs(), connect_core(core.fleet, core.load_credentials()) as client:
+    async with core.run_stub_hubs(), connect_core(core.fleet, core.load_credentials(), _TIMEOUT_S) as client:
         await client.publish_models(pair)
         leader_id = str((await client.get_status()).leader_id)
         for sequence in range(round_count):
@@ -149,11 +149,11 @@ async def _measure_rounds(
 
 
 async def _measure_round(core: CoreProcesses, client: CoreClient, leader_id: str, batches: list[Batch]) -> RoundResult:
-    chunk_lists = _split_batches(batches)
+    chunk_lists = await asyncio.to_thread(_split_batches, batches)  # The stub hubs share this event loop.
     await client.set_paused(True)
     commit_count = len(core.list_events(leader_id, "generation_committed"))
     daemon = psutil.Process(core.processes[leader_id].pid)
-    start_s, start_cpu_s = time.monotonic(), sum(daemon.cpu_times()[:2])
+    start_s, start_cpu_s = time.monotonic(), sum(daemon.cpu_times()[:4])
     uploads = [
         _upload_batch(core, hub.machines[0].id, leader_id, chunks)
         for hub, chunks in zip(core.fleet.hubs, chunk_lists, strict=True)
@@ -162,7 +162,7 @@ async def _measure_round(core: CoreProcesses, client: CoreClient, leader_id: str
     await client.set_paused(False)
     while len(commits := core.list_events(leader_id, "generation_committed")) == commit_count:
         await asyncio.sleep(0.1)
-    cpu_s = sum(daemon.cpu_times()[:2]) - start_cpu_s
+    cpu_s = sum(daemon.cpu_times()[:4]) - start_cpu_s
     commit_s = commits[-1]["monotonic_ns"] / 1e9
     return RoundResult(round(last_chunk_s - start_s, 2), round(commit_s - last_chunk_s, 2), round(cpu_s, 2))
 
@@ -203,7 +203,7 @@ async def _verify_head(
     blobs = BlobStore(FileDisk(core.directory / "data" / leader_id))
     receipt, expected = msgspec.msgpack.decode(blobs.read_blob(head.receipt), type=Receipt), BatchSum(spec, 1)
     for batch in reversed(batches):
-        expected.add_batch(batch)
+        await asyncio.to_thread(expected.add_batch, batch)
     assert sorted(entry.id for entry in receipt.entries) == sorted(entry.id for entry in expected.entries)
     assert head.tower.patch and blobs.read_blob(head.tower.patch) == fold_sum(expected.total, receipt.step)
 

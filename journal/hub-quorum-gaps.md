@@ -151,3 +151,24 @@ So the release holds the settings version of the newest move, and a write quorum
 
 A machine with older settings answers as if it had lost the core, so its towers still start from the records of both hubs. `revocations_version` could have served as the field,
 but a hub would then also wait after a push without a move. The cost: a move needs a leading site and half of the hubs, or `--force`.
+
+## A placement that repeats
+
+A seeded test then ran real pushes against partitions and restores. One of its first 45 seeds, and two cases that were reasoned from the code, took a tower back without any forced move.
+
+| Case | Cause |
+| --- | --- |
+| A starting tower receives a move to its standby | It kept the standby's stale records, and counted them as those of its home hub. It now discards all statuses when its placement changes |
+| An image is taken during a move that the push reverts | The revert lowered `rehome_count`. The abandoned hub listed the tower with exactly the count of its record, so it never deleted that |
+| The standby changes and changes back, and the first one misses both pushes | A change of the standby kept the count, so the first standby's record matched again |
+
+| Option for the last two | Outcome |
+| --- | --- |
+| The home hub distrusts the standby's record after each change | Incomplete: a machine can skip a version |
+| A former hub lists the tower with a count above all that were sent | It does not help if that hub becomes the standby |
+| **A push raises the count for each change of hub or standby, a revert included, and never lowers it** | Chosen. It replaces the special count of former hubs. The push writes the counts to `fleet.toml` |
+
+The cost: a change of the standby, which adding a hub causes too, now delays a tower's activations until it has the settings, and its next one needs the core.
+
+A lower count had also told a tower that its trial may pass at the standby. The settings now name such towers. That fixed the pushes that exited with 2 while a tower's move to a lost
+hub was open: each push began another trial that only the lost hub could pass. Earlier tests had missed that, because they made the standby the parent before the trial began.

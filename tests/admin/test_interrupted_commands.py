@@ -120,7 +120,11 @@ async def test_retirement_of_a_destroyed_hub(core, tmp_path):
     def check_result():
         fleet = core.get_fleet()
         assert fleet == load_fleet(core.directory / "fleet.toml") and list(fleet.hubs_by_id) == ["hub-1", "hub-2"]
-        assert [tower.rehome_count for tower in fleet.towers] == [1, 1, 0, 0] and serials < fleet.revoked_certificates
+        assert serials < fleet.revoked_certificates
+        for old, tower in zip(core.initial_fleet.towers, fleet.towers, strict=True):
+            assert (tower.hub == old.hub) == (old.hub != "hub-0")
+            is_standby_changed = core.initial_fleet.standby_hub_ids[old.id] != fleet.standby_hub_ids[old.id]
+            assert (tower.rehome_count > 0) == (old.hub == "hub-0" or is_standby_changed)
 
     await repeat_with_kills(core, retire_hub, check_result)
 

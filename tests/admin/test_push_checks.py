@@ -26,6 +26,7 @@ from cellcascade.link.rpc import UnreachableError
 from cellcascade.settings.messages import CORE_SCOPE
 from tests.admin.stub_core import FLEET, StubCore
 from tests.certificates import read_certificate
+from tests.telemetry.support import build_fleet
 
 
 def read_serial(directory, holder_id):
@@ -230,6 +231,26 @@ def test_a_push_keeps_an_interrupted_one_whose_confirmation_no_site_has_stored(t
         assert core.get_fleet().links.tower_budget_mbps == 3.0
 
     VirtualLoop(0).run_coroutine(push_twice())
+
+
+async def test_each_placement_of_a_tower_has_a_higher_count(tmp_path):
+    core, counts = StubCore(tmp_path, build_fleet([1, 1, 1])), []
+    tower_id, original_text = core.initial_fleet.towers[0].id, (tmp_path / "fleet.toml").read_text()
+
+    async def push_file(**settings):
+        (tmp_path / "fleet.toml").write_text(original_text)
+        await core.push(lambda deployment: deployment.change_towers({tower_id: settings}))
+        counts.append(core.get_fleet().towers_by_id[tower_id].rehome_count)
+        assert load_fleet(tmp_path / "fleet.toml") == core.get_fleet()
+
+    for settings in ({}, {"standby_hub": False}, {"standby_hub": False}, {}):
+        await push_file(**settings)
+    core.accepts_writes = False  # A hub may still get these settings from a minority of the core nodes.
+    with pytest.raises(UnreachableError):
+        await push_file(standby_hub=False)
+    core.accepts_writes = True
+    await core.push(lambda deployment: deployment.change_towers({tower_id: {"standby_hub": True, "rehome_count": 0}}))
+    assert [*counts, core.get_fleet().towers_by_id[tower_id].rehome_count] == [0, 1, 1, 2, 4]
 
 
 async def test_a_hub_cannot_be_renamed(core):

@@ -181,6 +181,33 @@ async def test_a_reverted_move_returns_the_towers_to_their_hub(tmp_path):
         assert get_placement(fleet, "mobile", "mobile") == get_placement(fleet, "west-a", "mobile") == ("east", "west")
 
 
+async def test_an_open_move_to_a_lost_hub_does_not_fail_a_later_push(tmp_path):
+    hosts = {f"north-{name}": format_host(90 + index) for index, name in enumerate("abc")}
+    changes = {"mobile": {"hub": "north", "standby_hub": "east"}}
+    async with run_fleet(tmp_path, trial_s=5, standby_hub="west", hub_ids=HUB_IDS) as fleet:
+        await stop_nodes(fleet, ["mobile"])
+        await fleet.push(lambda deployment: deployment.change_towers(changes))
+        await stop_nodes(fleet, hosts)
+        fleet.start_node("mobile")
+        context = fleet.contexts["mobile"]
+
+        async def select_parent():
+            while True:
+                await asyncio.sleep(0.2)
+                context.is_parent_standby = context.fleet.get_hub("mobile").id == "north"
+
+        selection = asyncio.create_task(select_parent())
+        try:
+            await wait_until(lambda: "settings_reverted" in context.conditions, 60)
+            await fleet.wait_for_reports()
+            result = await fleet.push(lambda deployment: deployment.replace_machines(hosts))
+        finally:
+            selection.cancel()
+
+        assert result.disconnected_ids == list(hosts) and context.settings_version >= result.version
+        assert get_placement(fleet, "mobile", "mobile") == ("north", "east")
+
+
 async def test_a_hub_admits_an_unlisted_tower_only_for_its_settings(tmp_path):
     async with run_fleet(tmp_path, standby_hub=False) as fleet:
         await fleet.push(lambda deployment: deployment.rehome_tower("mobile", "west"))

@@ -29,6 +29,7 @@ def build_packages(
     replaced_ids: Set[str] = frozenset(),
     push_id: str = "",
     is_forced: bool = False,
+    standby_trial_ids: Set[str] = frozenset(),
 ) -> list[Package]:
     """Return one package for each hub, and then the core's. A tower's `former_hubs` forward its new hub's package.
 
@@ -84,6 +85,7 @@ def build_packages(
             revoked_machines={key: serial for key, serial in revoked_machines.items() if key in part.machines_by_id},
             hub_ids=frozenset(fleet.hubs_by_id if is_for_machines else ()),
             moving_ids=frozenset(former_hubs.keys() & part.towers_by_id if is_for_machines and not is_forced else ()),
+            standby_trial_ids=frozenset(key for key in reader_ids if key in standby_trial_ids),
             issued=[record for record in issued if record.role in list(Role)],
             issued_restricted=[record for record in issued if record.role not in list(Role)],
         )
@@ -129,16 +131,9 @@ def build_packages(
 
 
 def _build_part(fleet: Fleet, hub: Hub, moving_towers: list[Tower]) -> Fleet:
-    """Return the part of `hub`, with `moving_towers` homed on it. The part may lack their standbys.
-
-    A change of the standby alone keeps `rehome_count`. A hub that the tower leaves gets a higher one in any case,
-    so that it deletes its record of the tower's activations.
-    """
+    """Return the part of `hub`, with `moving_towers` homed on it. The part may lack their standbys."""
     part = extract_hub_part(fleet, hub)
     towers = dict(part.towers_by_id)
     for tower in moving_towers:
-        count = tower.rehome_count if tower.id in part.towers_by_id else tower.rehome_count + 1
-        towers[tower.id] = replace(
-            tower, hub=hub.id, standby_hub=bool(tower.standby_hub), rehome_count=count, labels={}
-        )
+        towers[tower.id] = replace(tower, hub=hub.id, standby_hub=bool(tower.standby_hub), labels={})
     return replace(part, towers=tuple(towers.values()))

@@ -80,6 +80,7 @@ class Push:
         self._replaced_ids: set[str] = set()
         """The holders of the certificates that this push revokes. Whatever reports under such an ID cannot confirm."""
         self._is_forced = False
+        self._standby_trial_ids: set[str] = set()
 
     async def push_settings(self, force: bool = False) -> PushResult:
         """Send the fleet file, then each further step of a move or a key rotation that all nodes are ready for."""
@@ -101,6 +102,9 @@ class Push:
         if state.key_step != deployment.authority.step_count:  # The command of that step may have been interrupted.
             deployment.update_shared_keys()
         self._member_ids = deployment.list_unrevoked_node_ids()
+        if counts := state.assign_rehome_counts(previous, deployment.fleet):
+            deployment.change_towers({key: {"rehome_count": count} for key, count in counts.items()})
+        self._standby_trial_ids = self._list_moves_to_lost_hubs(previous)
         state.add_moves(previous, deployment.fleet)
         open_push = state.open_push = await self._open_push(previous)
         previous = decode_fleet(open_push.previous_fleet)
@@ -112,9 +116,7 @@ class Push:
         reverted = revert_fleet(previous, deployment.fleet, self._replaced_ids)
         causes = self._describe_nodes(lost_ids)
         if is_reverted := bool(lost_ids) and reverted != deployment.fleet:
-            state.add_moves(deployment.fleet, reverted)
-            await self._send_fleet(reverted)
-            await self._send_signing_key()
+            await self._send_revert(reverted)
         state.open_push = None
         deployment.write_state(STATE_FILE, state)
         if is_reverted:
@@ -184,6 +186,26 @@ class Push:
         lost_ids = await self._distribute_fleet(deployment.fleet, deployment.fleet)
         await self._confirm_revocations()
         return self._summarize(() if force else lost_ids)
+
+    async def _send_revert(self, reverted: Fleet) -> None:
+        """The revert of a move is another move. It may return a tower to a lost hub, and so to its standby."""
+        state, sent = self._state, self._deployment.fleet
+        counts = state.assign_rehome_counts(sent, reverted)
+        towers = (replace(tower, rehome_count=counts.get(tower.id, tower.rehome_count)) for tower in reverted.towers)
+        state.add_moves(sent, reverted := replace(reverted, towers=tuple(towers)))
+        self._standby_trial_ids.update(counts)
+        await self._send_fleet(reverted)
+        await self._send_signing_key()
+
+    def _list_moves_to_lost_hubs(self, previous: Fleet) -> set[str]:
+        """Return the towers that an earlier push has left moving to a hub of which no machine is connected."""
+        fleet = self._deployment.fleet
+        connected_ids = {fleet.get_hub(key).id for key in self._progress.keys() & fleet.machines_by_id}
+        tower_ids = self._state.former_hubs.keys() & previous.towers_by_id.keys() & fleet.towers_by_id.keys()
+        hub_ids = {key: fleet.towers_by_id[key].hub for key in tower_ids}
+        return {
+            key for key, hub in hub_ids.items() if hub == previous.towers_by_id[key].hub and hub not in connected_ids
+        }
 
     async def _confirm_revocations(self) -> None:
         """Raise InputError unless a core that is restored from before this push would learn of its revocations."""
@@ -414,10 +436,18 @@ class Push:
         push_id = state.push_ids[self._version] = secrets.token_hex(16)
         hub_ids = state.list_forwarding_hubs(fleet)
         packages = build_packages(
-            deployment, fleet, self._version, hub_ids, self._replaced_ids, push_id, self._is_forced
+            deployment,
+            fleet,
+            self._version,
+            hub_ids,
+            self._replaced_ids,
+            push_id,
+            self._is_forced,
+            self._standby_trial_ids,
         )
         deployment.set_settings_version(self._version)
         state.sent_record_count = len(deployment.list_issued())
+        state.unstored_counts = {tower.id: tower.rehome_count for tower in fleet.towers if tower.id in hub_ids}
         if state.key_step != deployment.authority.step_count:
             state.key_step, state.key_step_version = deployment.authority.step_count, self._version
             state.key_step_pending_ids = set(self._member_ids)
@@ -431,7 +461,7 @@ class Push:
         for core_id in errors.keys() & self._member_ids:
             if isinstance(errors[core_id], RejectedError):  # Hubs may fetch another push's settings from that node.
                 raise InputError(f"{core_id} refused settings version {self._version}: {errors[core_id]}")
-        state.push_ids = {self._version: push_id}
+        state.push_ids, state.unstored_counts = {self._version: push_id}, {}
         state.sent_fleet = encode_fleet(replace(fleet, settings_version=self._version))
         deployment.write_state(STATE_FILE, state)
 

@@ -44,6 +44,19 @@ class PushState(msgspec.Struct):
     """Whether a push has sent revocations or retirements of which no write quorum of hubs has a record."""
     former_standbys: dict[str, set[str]] = {}
     """For each tower with an unconfirmed change of its hub or standby, the standbys that it may still poll."""
+    unstored_counts: dict[str, int] = {}
+    """The `rehome_count` of each moving tower in signed settings that only a minority of the core nodes may store."""
+
+    def assign_rehome_counts(self, previous: Fleet, fleet: Fleet) -> dict[str, int]:
+        """Return the counts that `fleet` must raise in order to follow `previous`, the newest stored settings.
+
+        Invariant: each change of a tower's hub or standby raises its count, and nothing lowers it. A hub's record or
+        an image from an earlier placement therefore never matches a later one, even after a revert.
+        """
+        counts = {tower.id: tower.rehome_count for tower in previous.towers}
+        counts |= {old.id: old.rehome_count + 1 for old, _ in list_moves(previous, fleet)}
+        counts |= {key: max(count + 1, counts.get(key, 0)) for key, count in self.unstored_counts.items()}
+        return {tower.id: counts[tower.id] for tower in fleet.towers if tower.rehome_count < counts.get(tower.id, 0)}
 
     def add_moves(self, previous: Fleet, fleet: Fleet) -> None:
         for old, tower in list_moves(previous, fleet):
@@ -80,12 +93,14 @@ class PushState(msgspec.Struct):
 
 
 def list_moves(previous: Fleet, fleet: Fleet) -> list[tuple[Tower, Tower]]:
-    """Return the old and the new entry of each tower whose hub or standby differs."""
+    """Return the old and the new entry of each tower whose hub or standby differs, or whose count has risen."""
+
+    def is_moved(old: Tower, tower: Tower) -> bool:
+        is_standby_changed = previous.standby_hub_ids.get(old.id) != fleet.standby_hub_ids.get(old.id)
+        return old.hub != tower.hub or is_standby_changed or old.rehome_count < tower.rehome_count
+
     return [
-        (old, tower)
-        for tower in fleet.towers
-        if (old := previous.towers_by_id.get(tower.id))
-        and (old.hub != tower.hub or previous.standby_hub_ids.get(old.id) != fleet.standby_hub_ids.get(old.id))
+        (old, tower) for tower in fleet.towers if (old := previous.towers_by_id.get(tower.id)) and is_moved(old, tower)
     ]
 
 
@@ -97,11 +112,11 @@ def is_push_unfinished(deployment: Deployment, holder_id: str) -> bool:
 
 
 def _list_members(fleet: Fleet) -> set[tuple[str, str, str]]:
-    """Return the ID, hub and host of each node; for a tower, its `rehome_count` instead of a host."""
+    """Return the ID, hub and host of each node. A tower has no host."""
     return (
         {(core.id, "", core.host) for core in fleet.cores}
         | {(machine.id, hub.id, machine.host) for hub in fleet.hubs for machine in hub.machines}
-        | {(tower.id, tower.hub, str(tower.rehome_count)) for tower in fleet.towers}
+        | {(tower.id, tower.hub, "") for tower in fleet.towers}
     )
 
 

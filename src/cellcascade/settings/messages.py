@@ -67,6 +67,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     """The towers that get a new hub or standby. A hub passes them these settings once two machines have confirmed."""
     issued_restricted: list[IssuedCertificate] = []
     """Like `issued`, for viewers and publishers. A core of release 0.4.3 could not decode them in that field."""
+    standby_trial_ids: frozenset[str] = frozenset()
+    """The moving towers whose home hub may be lost, although that is no reason to revert these settings."""
 
     @property
     def scope(self) -> str:

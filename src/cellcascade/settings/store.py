@@ -107,6 +107,9 @@ class SettingsStore:
     def is_tower_moving(self, tower_id: str) -> bool:
         return self._newest is not None and tower_id in self._newest.moving_ids
 
+    def can_pass_trial_at_standby(self) -> bool:
+        return self._newest is not None and self._context.node_id in self._newest.standby_trial_ids
+
     def needs_trial(self) -> bool:
         return self.get_version() > (self._confirmed.version if self._confirmed else 0) and not self._is_reverted
 

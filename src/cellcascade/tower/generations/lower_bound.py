@@ -20,6 +20,10 @@ class LowerBoundSearch:
     def handle_status(self, machine_id: str, status: HubStatus) -> None:
         self._statuses[machine_id] = status
 
+    def discard_statuses(self) -> None:
+        """A record bounds the tower only together with the others of the placement that its poll has named."""
+        self._statuses.clear()
+
     def handle_confirmed_target(self, number: int) -> None:
         """Record the tower's target in a release that the core confirmed after the tower started."""
         self.confirmed_target = self.confirmed_target or number

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.manifest import Release, Signed
 from cellcascade.generation.manifest_store import ManifestStore
-from cellcascade.generation.messages import FETCH_RELEASE, POLL_HUB, WATCH_HUB, HubStatus
+from cellcascade.generation.messages import FETCH_RELEASE, POLL_HUB, WATCH_HUB, Activation, HubStatus
 from cellcascade.generation.signing import verify_record
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.link.identity.keyring import Keyring
@@ -51,6 +51,8 @@ class HubPoller:
         self._failures = FailureLog(context.log, "hub_poll_failed")
         self._start_time = 0.0
         self._parent_ids: tuple[str, ...] = ()
+        self._placement = self._get_placement()
+        """The home hub's ID, and the record key and standby that polls name."""
         self._wake_events: list[asyncio.Event] = []
         self._informed_ids: set[tuple[str, int]] = set()
         """Each machine, with the record key, that has answered a poll of this process with an active generation."""
@@ -122,10 +124,16 @@ class HubPoller:
         )
         return settings.poll_interval_s * (IDLE_POLL_FACTOR if is_idle else 1)
 
+    def _get_placement(self) -> tuple[str, Activation]:
+        return self._context.fleet.get_hub(self._context.node_id).id, self._recorder.build_activation(0)
+
     def _update_parent(self) -> None:
         context, hubs = self._context, self._hubs
         home, standby = context.fleet.get_hub(context.node_id), context.fleet.get_standby_hub(context.node_id)
         hubs.set_machines(*(tuple(machine.id for machine in hub.machines) if hub else () for hub in (home, standby)))
+        if (placement := self._get_placement()) != self._placement:
+            self._placement = placement
+            self._state.handle_placement_change()
         now_s, reason = asyncio.get_running_loop().time(), hubs.reason
         hubs.update_parent(now_s, context.fleet.distribution, self._recorder.needs_two_machines())
         context.is_parent_standby = hubs.reason is not None
@@ -147,7 +155,7 @@ class HubPoller:
         await self._recorder.save_move_count(can_decrease=state.phase is Phase.SERVING)
         uptime_s = asyncio.get_running_loop().time() - self._start_time
         takes_release = hub is self._hubs.get_parent() or state.phase is not Phase.SERVING
-        activation = self._recorder.build_activation(state.get_active())
+        activation, placement = self._recorder.build_activation(state.get_active()), self._get_placement()
         poll = state.build_poll(activation, hold_s, takes_release, sends_manifest=machine_id in self._asking_ids)
         timeout_s = hold_s + context.fleet.distribution.poll_timeout_s
         try:
@@ -175,17 +183,21 @@ class HubPoller:
             self._informed_ids.add((machine_id, poll.rehome_count))
         hub.responsive_ids.add(machine_id)
         hub.unreachable_ids.discard(machine_id)
-        await self._handle_status(hub, machine_id, status, uptime_s)
+        await self._handle_status(hub, machine_id, status, uptime_s, placement)
         return True
 
-    async def _handle_status(self, hub: HubState, machine_id: str, status: HubStatus, uptime_s: float) -> None:
+    async def _handle_status(
+        self, hub: HubState, machine_id: str, status: HubStatus, uptime_s: float, placement: tuple[str, Activation]
+    ) -> None:
         state = self._state
         with contextlib.suppress(*SYNC_ERRORS):  # First, because the status starts a download, which deletes models.
             numbers = state.list_unrecorded_generations(status.available)
             await self._store.fetch_manifests(self._transport, machine_id, numbers)
         hub.status = status
         self._update_parent()
-        state.update_bound(machine_id, status, uptime_s, self._hubs.home.machine_ids, self._hubs.standby.machine_ids)
+        if placement == self._placement:  # Otherwise the settings have changed since the poll was sent.
+            home_ids, standby_ids = self._hubs.home.machine_ids, self._hubs.standby.machine_ids
+            state.update_bound(machine_id, status, uptime_s, home_ids, standby_ids)
         if is_parent := hub is self._hubs.get_parent():
             state.handle_parent_status(status)
             await self._fetch_interim_manifests(machine_id)

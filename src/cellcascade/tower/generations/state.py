@@ -131,6 +131,10 @@ class TowerGenerationState:
     def handle_parent_status(self, status: HubStatus | None) -> None:
         self._available, self._ready = (status.available, status.ready) if status else ((), ())
 
+    def handle_placement_change(self) -> None:
+        if self._bound_search:
+            self._bound_search.discard_statuses()
+
     def update_bound(
         self,
         machine_id: str,

@@ -53,7 +53,7 @@ refused connection printed the address of a Python object.
 | A hub that reaches only a site without a blob reads through it from the other, and retries the direct link every 30 s | Each failed attempt costs a timeout |
 | A machine answers a tower's poll at once only with a rollback or with models that it lacks yet | Other releases spread the towers' work over a second |
 | A tower skips a machine whose chunks take a quarter longer than the fastest one's. A prefetch starts after up to 10 s, and on a full access link gets what canaries leave | [download-scheduling.md](download-scheduling.md) |
-| A tower polls an idle standby once in three intervals. Settings that arrive through the home hub pass their trial only there | Its generation stays loaded and its record current. A standby must not hide that settings cut off the home hub |
+| A tower polls an idle standby once in three intervals. Settings that arrive through the home hub pass their trial only there, except a reverted move and one that an earlier push left open to a hub that is down | Its generation stays loaded and its record current. A standby must not hide that settings cut off the home hub |
 | A machine deletes the record of a moved tower, and one of a generation that the core confirms not to exist. It reads the registry every 10 s and before it answers, unless the core has been silent for 2.5 s | [standby-activation-bound.md](standby-activation-bound.md) |
 | A standby's record counts only if the tower, the home hub and a reachable core all name that standby. A tower whose settings have a lower `rehome_count` than its watermark needs a bound | Restored settings may name a former hub |
 | A full tower checks for room again at each download or activation, and falls back to a missed rollback only if the manifests up to the release show that nothing has discarded it | It must not serve rolled-back weights |

@@ -89,7 +89,7 @@ class Tower(Node, frozen=True, kw_only=True):
     rows_per_request: Annotated[int, msgspec.Meta(ge=1)] = 1
     """Expected number of decisions that a client requests together, for capacity planning."""
     rehome_count: Annotated[int, msgspec.Meta(ge=0)] = 0
-    """How often the tower has changed its hub. `fleet rehome-tower` increments it."""
+    """How often the tower has changed its hub or standby. A push raises it for each change."""
     labels: dict[LabelName, LabelValue] = {}
     """For selectors and for trials by region, such as `{ region = "west" }`. Only the core and operators read them."""
 

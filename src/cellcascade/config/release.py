@@ -14,7 +14,7 @@ class ReleaseSettings(Section, frozen=True):
     retained_generations: Annotated[int, msgspec.Meta(ge=2, le=256)] = 32
     """Recent generations whose weights and receipts the core keeps, besides those that are pinned or in use."""
     retained_branches: Annotated[int, msgspec.Meta(ge=1, le=256)] = 32
-    """Limit of the unserved generations that the core and hubs keep because no other one contains their deltas."""
+    """Limit of the unserved generations that the core and hubs keep for acknowledged deltas, one or more a lineage."""
     expire_branches: bool = False
     """At `retained_branches`, delete the oldest such generation with its deltas, instead of holding new rounds."""
     canary_share: Annotated[float, msgspec.Meta(ge=0, le=0.05)] = 0.04

@@ -10,9 +10,10 @@ import check_decisions
 import check_deltas
 import check_fleet
 import check_operations
+import check_rollouts
 import numpy as np
 from history import History
-from workload import CLIENTS, FALLBACK_MODEL, REDUCED_PRECISION, mask_client
+from workload import CLIENTS, COARSE_LEVEL_SHIFT, FALLBACK_MODEL, REDUCED_PRECISION, mask_client
 
 CHECKS = {
     "one_decision": [check_decisions.check_responses],
@@ -31,6 +32,8 @@ CHECKS = {
     "failover": [check_operations.check_failovers],
     "on_time_share": [check_operations.check_on_time_share],
     "canary": [check_operations.check_canaries],
+    "waves": [check_rollouts.check_waves],
+    "hold": [check_rollouts.check_holds],
     "confirmed_command": [check_commands.check_subjects, check_commands.check_served_lineages],
     "publish": [check_commands.check_imports, check_commands.check_descendants],
     "rollback": [check_commands.check_rollback_targets],
@@ -40,6 +43,7 @@ CHECKS = {
     "samples": [check_commands.check_samples],
     "settings": [check_operations.check_settings],
     "revocation": [check_operations.check_revocations],
+    "audit_log": [check_operations.check_audit_log],
     "key_rotation": [check_operations.check_retired_keys],
     "process_failure": [check_fleet.check_processes],
 }
@@ -51,6 +55,9 @@ def print_figures(history: History) -> None:
     print("requests:", sum(len(tower.sent) for tower in history.towers.values()))
     print("responses by client:", {client: int(mask_client(rows, client).sum()) for client in CLIENTS})
     print("responses with reduced precision:", np.count_nonzero(rows["flags"] & REDUCED_PRECISION))
+    print("responses by coarse level:", np.bincount(rows["flags"] >> COARSE_LEVEL_SHIFT).tolist())
+    int8_numbers = [key for key, item in history.generations.items() if item.tower.is_int8 or item.hub.is_int8]
+    print("responses of int8 generations:", np.isin(rows["generation"], int8_numbers).sum())
     print("responses of the fallback model:", np.count_nonzero(rows["flags"] & FALLBACK_MODEL))
     for field in ("error", "source", "reason"):
         print(f"responses by {field} code:", dict(enumerate(np.bincount(rows[field]).tolist())))

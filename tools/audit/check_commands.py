@@ -5,12 +5,13 @@ One that fails has no effect, unless it ran during a fault; then either result i
 """
 
 import csv
+import dataclasses
 from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 from check_deltas import list_folds
-from generations import Generation, Model
+from generations import INT8_TOLERANCE, TOLERANCE, Generation, Model
 from history import STOP_KINDS, History, describe_command
 from safetensors.numpy import load_file
 from workload import DECISION_TYPES, POOL_ROW_COUNT, ROLES, SOURCES, build_row_pool, mask_client
@@ -83,44 +84,57 @@ def check_subjects(history: History) -> Iterator[str]:
             paused_release = core["release"]["released"]
 
 
+def name_lineage(history: History, number: int) -> int | str:
+    """A recovery and the promotion of a shadow run commit an import again, with the same unique label."""
+    lineage = history.generations[number].lineage
+    first = history.generations.get(lineage)
+    return first.label if first and first.kind == "import" and first.label else lineage
+
+
+def list_rejected_lineages(history: History) -> set[int | str]:
+    rows = [row for core in filter(None, map(get_core, list_commands(history, "status"))) for row in core["history"]]
+    numbers = {row["generation"] for row in rows if (row["kind"], row["verdict"]) == ("import", "rejected")}
+    return {name_lineage(history, number) for number in numbers & history.generations.keys()}
+
+
 def check_served_lineages(history: History) -> Iterator[str]:
     """The core releases the lineage of the last `publish` or `rollback`, unless a trial holds or has rejected it."""
-    cores = list(filter(None, map(get_core, list_commands(history, "status"))))
-    rejected = {row["generation"] for core in cores for row in core["history"] if row["verdict"] == "rejected"}
+    rejected = list_rejected_lineages(history)
     allowed, in_trial, uncertain_from = set(), set(), np.inf
-    for event in list_commands(history, "publish", "rollback", "status"):
+    for event in list_commands(history, "publish", "promote", "rollback", "status"):
+        if "--shadow" in event["words"]:
+            continue
         if event["words"][0] != "status":
             if event["status"] == 0 and event["output"]["generation"] in history.generations:
-                number = event["output"]["generation"]
-                has_trial = event["words"][0] == "publish" and "--skip-canary" not in event["words"]
+                lineage = name_lineage(history, event["output"]["generation"])
+                has_trial = event["words"][0] != "rollback" and "--skip-canary" not in event["words"]
                 in_trial = allowed | in_trial if has_trial else set()
-                allowed = {history.generations[number].lineage} | (in_trial if number in rejected else set())
+                allowed = {lineage} | (in_trial if lineage in rejected else set())
                 uncertain_from = uncertain_from if has_trial else np.inf
             elif event["is_degraded"] and (previous := find_previous_core(history, event)):
                 uncertain_from = min(uncertain_from, previous["release"]["head"])
         elif (core := get_core(event)) and (released := history.generations.get(core["release"]["released"])):
-            is_staged = any(core["release"][name] for name in ("canary", "staged"))
-            if (
-                released.lineage not in allowed | (in_trial if is_staged else set())
-                and released.lineage <= uncertain_from
-            ):
-                yield f"{describe_command(event)}: the lineage is {released.lineage}; expected one of {allowed}"
-                allowed.add(released.lineage)
+            is_staged = any(core["release"][name] for name in ("canary", "staged")) or core.get("rollout")
+            lineage = name_lineage(history, released.number)
+            if lineage not in allowed | (in_trial if is_staged else set()) and released.lineage <= uncertain_from:
+                yield f"{describe_command(event)}: the lineage is {lineage}; expected one of {allowed}"
+                allowed.add(lineage)
 
 
-def compute_part(history: History, source: int | str, part: str) -> np.ndarray:
-    """Return the answers of one model and decision type. `source` is a generation, or the name of a trained pair."""
-    role, name = part.split()
+def load_source(history: History, source: int | str, role: str) -> Model:
+    """`source` is a generation, or the name of a trained pair."""
     if isinstance(source, str):
-        path = next(history.directory.glob(f"*/files/{source}/{role}.safetensors"))
-        model = Model("", None, load_file(path), [])
-    else:
-        model = getattr(history.generations[source], role)
-    return model.compute_probabilities(PROBE_FEATURES, DECISION_TYPES.index(name), 1)
+        return Model("", None, load_file(next(history.directory.glob(f"*/files/{source}/{role}.safetensors"))), [])
+    return getattr(history.generations[source], role)
 
 
 def has_equal_part(history: History, first: int | str, second: int | str, part: str) -> bool:
-    return np.allclose(compute_part(history, first, part), compute_part(history, second, part), atol=1e-4)
+    """The core rounds the weights of an int8 import, which must not change its answers in int8."""
+    role, name = part.split()
+    models = [load_source(history, source, role) for source in (first, second)]
+    models = [dataclasses.replace(model, is_int8=models[0].is_int8) for model in models]
+    answers = (model.compute_probabilities(PROBE_FEATURES, DECISION_TYPES.index(name), 1) for model in models)
+    return np.allclose(*answers, atol=INT8_TOLERANCE if models[0].is_int8 else TOLERANCE)
 
 
 def check_imports(history: History) -> Iterator[str]:
@@ -177,7 +191,7 @@ def check_rollback_targets(history: History) -> Iterator[str]:
     """`rollback` restores the named generation, or else an earlier one, and skips no healthy generation."""
     for event in list_confirmed(history, "rollback"):
         output, core = event["output"], find_previous_core(history, event)
-        if (generation := history.generations.get(output["generation"])) is None:
+        if "--shadow" in event["words"] or (generation := history.generations.get(output["generation"])) is None:
             continue
         target = list_ancestors(history, generation.number)[:1]
         if "--to" in event["words"]:

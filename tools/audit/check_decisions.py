@@ -9,6 +9,7 @@ from history import STOP_KINDS, History
 from workload import (
     CLASS_COUNT,
     CLIENTS,
+    COARSE_LEVEL_SHIFT,
     ESCALATED,
     FALLBACK,
     FALLBACK_MODEL,
@@ -21,7 +22,6 @@ from workload import (
     mask_client,
 )
 
-TOLERANCE = 1e-4
 MAX_START_S = 15
 MAX_BACKLOG_S = 0.5
 
@@ -117,6 +117,7 @@ def check_outputs(history: History) -> Iterator[str]:
             if (generation := history.generations.get(number)) is None:
                 yield f"{tower_id}: {len(tagged)} rows have generation {number}, which no site archived"
                 continue
+            tolerance = generation.get_tolerance()
             for gate in generation.gates:
                 rows = tagged[pool["type"][tagged["id"] % POOL_ROW_COUNT] == gate.decision_type]
                 if not len(rows):
@@ -128,18 +129,20 @@ def check_outputs(history: History) -> Iterator[str]:
                 local[is_shed] = compute_fallback_answers(pool["features"][pool_indices], gate)[inverse][is_shed]
                 confidence[is_shed] = np.diff(np.sort(local[is_shed]))[:, -1]
                 probabilities, is_escalated = rows["probabilities"], rows["source"] == ESCALATED
-                is_local, is_exact, is_reduced = (
-                    np.abs(expected - probabilities).max(axis=1) < TOLERANCE for expected in (local, exact, reduced)
-                )
+                is_local, is_exact = (np.abs(item - probabilities).max(axis=1) < tolerance for item in (local, exact))
+                is_level = np.arange(reduced.shape[1]) == rows["flags"][:, None] >> COARSE_LEVEL_SHIFT
+                is_level[~mask_client(rows, "native")] = True  # The other clients do not get the level.
+                is_reduced = (is_level & (np.abs(reduced - probabilities[:, None]).max(axis=2) < tolerance)).any(axis=1)
                 is_hub = np.where(rows["flags"] & REDUCED_PRECISION, is_reduced, is_exact)
                 costs = probabilities @ (generation.action_costs[gate.decision_type] or 1 - np.eye(CLASS_COUNT))
+                threshold = np.float32(gate.threshold)
                 masks = {
                     "wrong probabilities": ~np.where(is_escalated, is_hub, is_local),
-                    "wrong confidence": ~(np.abs(confidence - rows["confidence"]) < TOLERANCE),
-                    "wrong action": costs[np.arange(len(rows)), rows["action"]] - costs.min(axis=1) > TOLERANCE,
+                    "wrong confidence": ~(np.abs(confidence - rows["confidence"]) < tolerance),
+                    "wrong action": costs[np.arange(len(rows)), rows["action"]] - costs.min(axis=1) > 1e-4,
                     "fallback model without that label": is_shed & (rows["source"] != FALLBACK),
-                    "local below the threshold": (rows["source"] == LOCAL) & (confidence < gate.threshold - TOLERANCE),
-                    "escalated above the threshold": is_escalated & (confidence > gate.threshold + TOLERANCE),
+                    "local below the threshold": (rows["source"] == LOCAL) & (rows["confidence"] < threshold),
+                    "escalated above the threshold": is_escalated & (rows["confidence"] > threshold),
                 }
                 for message in describe_problems(history, tower_id, rows, masks):
                     yield f"{message} in generation {number}"

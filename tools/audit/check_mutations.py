@@ -11,13 +11,19 @@ from check import CHECKS
 from check_commands import find_previous_core, get_core, list_confirmed
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from history import History
-from workload import ESCALATED, FALLBACK, LOCAL, REDUCED_PRECISION, mask_client
+from workload import COARSE_LEVEL_SHIFT, ESCALATED, FALLBACK, LOCAL, REDUCED_PRECISION, mask_client
 
 MUTATIONS = {
     "one_decision": ["drop_response", "duplicate_response", "return_not_ready", "drop_provisional_records"],
     "true_label": ["delay_http", "delay_python", "delay_escalated"],
     "deadline": ["delay_provisional_record"],
-    "generation_match": ["retag_decision", "use_first_hub_model", "label_escalation_local", "invert_precision_flags"],
+    "generation_match": [
+        "retag_decision",
+        "use_first_hub_model",
+        "label_escalation_local",
+        "invert_precision_flags",
+        "raise_coarse_level",
+    ],
     "delta_durability": ["delay_copies"],
     "exactly_once": [
         "lose_delta",
@@ -39,6 +45,9 @@ MUTATIONS = {
     "on_time_share": ["delay_escalated"],
     "failover": ["stop_escalations"],
     "canary": ["run_unreleased_generations"],
+    "waves": ["leave_wave"],
+    "hold": ["forget_rollout"],
+    "audit_log": ["clear_audit_log"],
     "confirmed_command": ["invert_pause", "add_pin", "release_during_pause", "undo_last_command"],
     "publish": ["import_other_model", "drop_costs", "publish_stale_export", "learn_from_other_model"],
     "rollback": ["restore_other_generation", "skip_healthy_generation"],
@@ -84,6 +93,11 @@ def apply_mutation(history: History, name: str) -> None:
             last.hub = first.hub
         case "invert_precision_flags":
             rows["flags"] ^= REDUCED_PRECISION
+        case "raise_coarse_level":
+            for received in (record.received for record in history.towers.values()):
+                received["flags"][received["flags"] & REDUCED_PRECISION > 0] += 1 << COARSE_LEVEL_SHIFT
+        case "clear_audit_log":
+            events["operator_command"].clear()
         case "label_escalation_local":
             escalated_row["source"] = LOCAL
         case "delay_copies":
@@ -173,6 +187,12 @@ def apply_command_mutation(history: History, name: str) -> None:
                     generation.number,
                     True,
                 )
+        case "leave_wave":
+            for event in commands:
+                event["tower_ids"] = []
+        case "forget_rollout":
+            for state in filter(None, map(get_core, commands)):
+                state["rollout"] = None
         case "undo_last_command":
             commands += [rollback, status]
             core["release"]["released"] = 1

@@ -1,13 +1,15 @@
 """Checks of the results that an operator expects. Each yields one message per violation."""
 
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
+from check_commands import list_confirmed
 from check_decisions import describe_rows, mask_intervals
 from check_fleet import list_connected_towers
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
-from history import STOP_KINDS, History
+from history import STOP_KINDS, History, describe_command
 from workload import ESCALATED, POOL_ROW_COUNT, build_row_pool, mask_client
 
 MAX_REVOCATION_S = 3
@@ -54,12 +56,19 @@ def check_failovers(history: History) -> Iterator[str]:
 
 
 def check_canaries(history: History) -> Iterator[str]:
-    """Only canary towers run a generation that is never released."""
+    """Only canary towers run a generation that is never released. `check_waves` covers imports with a selector."""
+    labels = {event["label"] for event in history.events["command_finished"] if "label" in event and event["tower_ids"]}
     released = {event["generation"] for event in history.group_events("generation_released", "stage")["all"]}
     served = [
         np.unique(tower.received["generation"][tower.received["error"] == 0]) for tower in history.towers.values()
     ]
     for number, tower_count in zip(*np.unique(np.concatenate(served), return_counts=True), strict=True):
+        if (
+            (generation := history.generations.get(number))
+            and generation.kind == "import"
+            and generation.label in labels
+        ):
+            continue
         if number not in released and tower_count > CANARY_SHARE * len(history.towers) + MAX_ADDED_CANARY_COUNT:
             yield f"generation {number} ran on {tower_count} towers and was never released"
 
@@ -85,6 +94,22 @@ def check_revocations(history: History) -> Iterator[str]:
         for acknowledgement in history.group_events("delta_acknowledged", "node")[event["node"]]:
             if start_s < acknowledgement["time_s"] < end_s:
                 yield f"{acknowledgement['delta_id']} was acknowledged after the revocation"
+
+
+def check_audit_log(history: History) -> Iterator[str]:
+    """A core node logs each confirmed command with its operator."""
+    entries = [entry for entry in history.events["operator_command"] if entry["result"] == "succeeded"]
+    for event in list_confirmed(history, "publish", "promote", "rollback", "pause", "resume", "pin", "unpin"):
+        words = event["words"]
+        operator = Path(words[words.index("--credentials") + 1]).name if "--credentials" in words else "operator"
+        start_s = history.convert_time(event["host"], event["launch_ns"])
+        logged = {
+            (item["operator"], item["command"].split()[0])
+            for item in entries
+            if item["time_s"] > start_s and item["time_s"] < event["time_s"] + 1
+        }
+        if event["is_upgraded"] and not event["is_degraded"] and (operator, words[0]) not in logged:
+            yield f"{describe_command(event)} is not in the audit log, which has {logged}"
 
 
 def check_retired_keys(history: History) -> Iterator[str]:

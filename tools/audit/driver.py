@@ -15,11 +15,10 @@ import numpy as np
 import onnx
 from deployment import Deployment
 from safetensors.numpy import load_file
-from workload import CLASS_COUNT, DECISION_TYPES, FEATURE_COUNT, ROLES, build_row_pool
+from workload import CLASS_COUNT, DECISION_TYPES, FEATURE_COUNT, ROLES, TOWER_FEATURE_COUNT, build_row_pool
 
 PAIR_COUNT = 3
 """The last pair has had almost no training, so the core or a trial should reject it."""
-FLOAT32_OPTION = "--tower-precision=float32"
 TIMEOUT_S = 120
 MAX_DURATION_S = 10**6
 
@@ -59,6 +58,7 @@ class Driver(Deployment):
         self.backup_paths: list[Path] = []
         self.exports: list[dict] = []
         self.revoked_credentials: list[Path] = []
+        self.role_credentials: dict[str, Path] = {}
         self.has_outdated_images = False
         """Whether members or keys have changed since `save_images`."""
         self.native_recorder: subprocess.Popen
@@ -79,14 +79,19 @@ class Driver(Deployment):
         result = super().run_command(
             *arguments,
             expected_status=expected_status,
-            is_degraded=self.is_degraded,
+            is_degraded=self.is_degraded and expected_status != 2,
             is_forced=self.is_forced,
+            is_upgraded=self.is_upgraded(),
+            launch_ns=time.monotonic_ns(),
             **fields,
         )
         if arguments[0] == "fleet":
             (self.directory / "record" / "fleet.toml").write_text(self.fleet_path.read_text())
             self.record_event("fleet_changed", fleet=self.read_fleet())
         return result
+
+    def is_upgraded(self) -> bool:
+        return self.executable != self.options.old_executable
 
     def read_status(self) -> dict | None:
         """Run `status`, which is how the reference model observes the core. Return None unless the core commits."""
@@ -175,7 +180,8 @@ class Driver(Deployment):
         self.start_nodes(self.list_node_ids())
         files = [f"--{role}={self.operator_directory}/files/pair0/{role}.safetensors" for role in ROLES]
         self.wait_until(
-            "the first publish succeeds", lambda: self.run_command("publish", *files, FLOAT32_OPTION)["status"] == 0
+            "the first publish succeeds",
+            lambda: self.run_command("publish", *files, "--tower-precision=float32")["status"] == 0,
         )
         self.wait_for_fleet()
         self.start_clients()
@@ -191,9 +197,8 @@ class Driver(Deployment):
         for index in range(PAIR_COUNT):
             pair_directory, step_count = directory / f"pair{index}", 8 if index == PAIR_COUNT - 1 else 400
             options = [
-                "--tower-features=16",
-                "--hub-widths=64",
-                f"--tower-widths={self.options.tower_widths}",
+                f"--tower-features={TOWER_FEATURE_COUNT}",
+                *(f"--{role}-widths={self.options.widths}" for role in ROLES),
                 f"--steps={step_count}",
                 f"--seed={index}",
             ]

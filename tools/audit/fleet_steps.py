@@ -32,10 +32,11 @@ def pull_settings(driver: Driver) -> None:
 
 
 def apply_inventory(driver: Driver) -> None:
-    lines = ["id,hub,standby_hub"]
+    lines = ["id,hub,region,standby_hub"]
     for tower in driver.read_fleet()["towers"]:
         hub_id = driver.random.choice(driver.hub_ids) if driver.random.random() < 0.5 else tower["hub"]
-        lines.append(f"{tower['id']},{hub_id},{driver.random.choice(['', *sorted({*driver.hub_ids} - {hub_id})])}")
+        standby_id = driver.random.choice(["", *sorted({*driver.hub_ids} - {hub_id})])
+        lines.append(f"{tower['id']},{hub_id},{driver.random.choice(['west', 'east'])},{standby_id}")
     (path := driver.create_path("inventory")).write_text("\n".join(lines) + "\n")
     change_fleet(driver, "apply", path, "--yes", "--push")
 
@@ -80,6 +81,23 @@ def revoke_operator(driver: Driver) -> None:
     change_fleet(driver, "revoke", path.name, "--push")
     driver.revoked_credentials.append(path)
     try_revoked_credentials(driver)
+
+
+def exceed_roles(driver: Driver) -> None:
+    """Run commands that a viewer or a publisher may not run. The model steps run the permitted ones."""
+    for role in sorted({"viewer", "publisher"} - driver.role_credentials.keys()):
+        change_fleet(driver, "add-operator", role, "--role", role)
+        driver.role_credentials[role] = driver.fleet_path.parent / "credentials" / role
+    files = driver.operator_directory / "files"
+    commands = [["decisions", "t1"], ["validation", "set", files / "rows.csv"], ["validation", "clear"]]
+    commands += [["backup", driver.create_path("refused")], ["exclude", driver.hub_ids[0]]]
+    commands += [["restore", path] for path in driver.backup_paths[-1:]]
+    cases = [("publisher", words) for words in commands]
+    commands += [["pause"], ["resume"], ["rollback"], ["promote"], ["pin", driver.get_release()["released"]]]
+    commands.append(["publish", f"--hub={files}/pair1/hub.safetensors", "--skip-validation", "--skip-canary"])
+    for role, words in driver.random.sample(cases + [("viewer", words) for words in commands], 5):
+        driver.run_command(*words, "--credentials", driver.role_credentials[role], expected_status=2)
+    driver.run_command("generations", "--credentials", driver.role_credentials["viewer"], expected_status=0)
 
 
 def renew_certificates(driver: Driver) -> None:
@@ -150,6 +168,7 @@ FLEET_STEPS = {
     move_towers: 2,
     revoke_tower: 2,
     revoke_operator: 1,
+    exceed_roles: 2,
     renew_certificates: 0.5,
     rotate_key: 2,
     replace_machine: 0.5,

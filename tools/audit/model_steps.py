@@ -3,7 +3,7 @@
 import json
 import time
 
-from driver import FLOAT32_OPTION, PAIR_COUNT, Driver
+from driver import PAIR_COUNT, Driver
 from workload import CLASS_COUNT, DECISION_TYPES, ROLES
 
 
@@ -12,11 +12,29 @@ def choose_generation(driver: Driver) -> int:
     return driver.random.choice(numbers[-driver.random.choice([3, 8, 64]) :] + driver.get_release()["pinned"])
 
 
-def publish_models(driver: Driver) -> None:
+def choose_operator(driver: Driver) -> list:
+    """Return the options for a command that a publisher may run."""
+    path = driver.role_credentials.get("publisher")
+    return ["--credentials", path] if path and not driver.is_degraded and driver.random.random() < 0.5 else []
+
+
+def choose_towers(driver: Driver) -> tuple[str, list[str]]:
+    """Return a selector and its towers. During a fault, the core may have other labels than the fleet file."""
+    label = "id" if driver.is_degraded else driver.random.choice(["id", "hub", "region"])
+    values = {tower["id"]: (tower | tower.get("labels", {})).get(label) for tower in driver.read_fleet()["towers"]}
+    if not (candidates := sorted(filter(None, set(values.values())))):
+        return choose_towers(driver)
+    chosen = driver.random.sample(candidates, min(len(candidates), 2 if label == "id" else 1))
+    is_negated = driver.random.random() < 0.15
+    selector = f"{label}{'!=' if is_negated else '='}{','.join(chosen)}"
+    return selector, [key for key, value in values.items() if (value in chosen) != is_negated]
+
+
+def publish_models(driver: Driver, rollout_share: float = 0.25) -> None:
     """Publish both models, one, some decision types or only action costs, from trained files or from an export."""
     random, files = driver.random, driver.operator_directory / "files"
     roles = random.choice([ROLES, ROLES, ROLES, ["tower"], ["hub"], ["hub"], []])
-    if is_old := driver.executable == driver.options.old_executable:
+    if is_old := not driver.is_upgraded():
         roles = ROLES
     if driver.exports and random.random() < 0.5 and not is_old:
         export = random.choice(driver.exports[-3:])
@@ -41,9 +59,32 @@ def publish_models(driver: Driver) -> None:
         words += ["--schema", path]
     shares = {"--skip-canary": 0.35, "--skip-validation": 0.5, "--allow-stale-export": 0 if is_old else 0.15}
     shares[f"--calibration-rows={files}/rows.csv"] = 0.4
+    tower_ids = None
+    if not is_old and random.random() < rollout_share:
+        selector, tower_ids = choose_towers(driver)
+        shares |= {"--skip-canary": 0, "--skip-validation": 0.9}
+        words += [*random.choice(["--canary", "--shadow", "--hold --canary", "--hold --canary"]).split(), selector]
     words += [option for option, share in shares.items() if random.random() < share]
-    words += [FLOAT32_OPTION] if "tower" in roles else []
-    driver.run_command("publish", *words, sources=sources, costs=costs)
+    precisions = ["float32", *2 * ["int8"] * ("," in driver.options.widths)]
+    words += [f"--{role}-precision={random.choice(precisions)}" for role in roles]
+    label = driver.create_path("import").name
+    words += [] if is_old else ["--label", label, *choose_operator(driver)]
+    driver.run_command("publish", *words, sources=sources, costs=costs, label=label, tower_ids=tower_ids)
+
+
+def promote_import(driver: Driver) -> None:
+    """Promote a rollout or end a shadow run. Without either, the core must refuse the command."""
+    if not (rollout := driver.status["core"].get("rollout")) and (
+        driver.random.random() < 0.8 or not driver.is_upgraded()
+    ):
+        return
+    if rollout and rollout["state"] == "shadow" and driver.random.random() < 0.3:
+        driver.run_command("rollback", "--shadow")
+    elif driver.random.random() < 0.5:
+        selector, tower_ids = choose_towers(driver)
+        driver.run_command("promote", selector, *choose_operator(driver), tower_ids=tower_ids)
+    else:
+        driver.run_command("promote", *choose_operator(driver), tower_ids=driver.tower_ids)
 
 
 def export_models(driver: Driver) -> None:
@@ -55,7 +96,8 @@ def export_models(driver: Driver) -> None:
 
 
 def roll_back(driver: Driver) -> None:
-    driver.run_command("rollback", *driver.random.choice([[], ["--to", choose_generation(driver)]]))
+    words = driver.random.choice([[], ["--to", choose_generation(driver)]])
+    driver.run_command("rollback", *choose_operator(driver), *words)
 
 
 def change_pin(driver: Driver) -> None:
@@ -92,7 +134,7 @@ def query_core(driver: Driver) -> None:
     if delta_ids := [json.loads(line)["delta_id"] for line in lines if '"delta_sealed"' in line]:
         for delta_id in (delta_ids[-1], driver.random.choice(delta_ids)):
             driver.run_command("delta", "show", delta_id, expected_status=0)
-    if driver.executable != driver.options.old_executable:
+    if driver.is_upgraded():
         driver.run_command("samples", "export", driver.create_path("samples"))
     try_revoked_credentials(driver)
 
@@ -111,6 +153,7 @@ def wait_for_learning(driver: Driver) -> None:
 
 MODEL_STEPS = {
     publish_models: 8,
+    promote_import: 5,
     export_models: 3,
     roll_back: 4,
     change_pin: 3,

@@ -1,6 +1,7 @@
 """Call a tower's inference API, one request at a time, and append every request and response to files."""
 
 import argparse
+import gzip
 import http.client
 import json
 import signal
@@ -76,17 +77,28 @@ def record_calls(options: argparse.Namespace, client: str, request_rows: Request
         received_file.write(received.tobytes())
 
 
+def encode_request(tensor: dict, features: np.ndarray, variant: int) -> tuple[bytes | list[bytes], dict]:
+    """The bits of `variant` select a binary tensor, compression, and chunks, as which `http.client` sends a list."""
+    data = {"parameters": {"binary_data_size": features.nbytes}} if variant & 1 else {"data": features.tolist()}
+    body, headers = json.dumps({"inputs": [tensor | data]}).encode(), {}
+    if variant & 1:
+        body, headers = body + features.tobytes(), {"Inference-Header-Content-Length": len(body)}
+    if variant & 2:
+        body, headers = gzip.compress(body), headers | {"Content-Encoding": "gzip"}
+    return [body[:50], body[50:]] if variant & 4 else body, headers
+
+
 def main() -> None:
     options = create_parser(__doc__).parse_args()
     connection = http.client.HTTPConnection(options.address, timeout=60)
 
     def request_rows(rows: np.ndarray, sent: np.ndarray, received: np.ndarray) -> None:
         features = rows["features"]
-        tensor = {"name": "features", "datatype": "FP32", "shape": features.shape, "data": features.tolist()}
-        body = json.dumps({"inputs": [tensor]}).encode()
+        tensor = {"name": "features", "datatype": "FP32", "shape": features.shape}
+        body, headers = encode_request(tensor, features, variant=int(sent["id"][0]) % 8)
         sent["issued_ns"] = time.monotonic_ns()
         try:
-            connection.request("POST", f"/v2/models/{DECISION_TYPES[rows['type'][0]]}/infer", body)
+            connection.request("POST", f"/v2/models/{DECISION_TYPES[rows['type'][0]]}/infer", body, headers)
             response = connection.getresponse()
             body = response.read()
         except (OSError, http.client.IncompleteRead) as error:

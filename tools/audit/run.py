@@ -13,9 +13,11 @@ from fault_steps import FAULT_STEPS, upgrade_fleet
 from fleet_steps import FLEET_STEPS
 from history import History
 from model_steps import MODEL_STEPS, query_core, run_random_steps
+from rollout_steps import ROLLOUT_STEPS
 from tower_steps import TOWER_STEPS
 
 STEP_GROUPS = {"models": MODEL_STEPS, "fleet": FLEET_STEPS, "towers": TOWER_STEPS, "faults": FAULT_STEPS}
+STEP_GROUPS["rollouts"] = ROLLOUT_STEPS
 
 
 def parse_options() -> argparse.Namespace:
@@ -30,7 +32,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--towers", type=int, default=6, help="from 20 on, generations have a canary")
     parser.add_argument("--single-site", action="store_true")
     parser.add_argument("--rows-per-s", type=float, default=100, help="for each tower")
-    parser.add_argument("--tower-widths", default="64", help="as for `cellcascade train`")
+    parser.add_argument("--widths", default="64", help="of both models; with 256,256 or more, imports may be int8")
     parser.add_argument("--tower-budget-mbps", type=float, default=2.0)
     parser.add_argument("--executable", default="cellcascade")
     parser.add_argument("--old-executable", help="start with this release, and upgrade first")

@@ -50,16 +50,17 @@ def overload_tower(driver: Driver) -> None:
     options = [f"--output={driver.get_record_directory(tower_id)}", "--duration-s=6", "--frame-rows=64"]
     recorder = driver.start_recorder("record_decisions.py", load, *options)
     run_random_steps(driver, driver.random.choice([MODEL_STEPS, {hand_over_tower: 1}]), 1)
+    query_decisions(driver, tower_id, max_age_s=4)
     recorder.wait()
     driver.end_fault(tower_id, "overload")
 
 
-def query_decisions(driver: Driver) -> None:
-    start_time = time.time() - driver.random.uniform(3, 20)
+def query_decisions(driver: Driver, tower_id: str = "", max_age_s: float = 20) -> None:
+    start_time = time.time() - driver.random.uniform(3, max_age_s)
     since, until = (datetime.fromtimestamp(start_time + offset_s, UTC).isoformat() for offset_s in (0, 2))
-    words = [driver.random.choice(driver.tower_ids[:3]), "--since", since, "--until", until, "--limit=2000"]
+    words = [tower_id or driver.random.choice(driver.tower_ids[:3]), "--since", since, "--until", until, "--limit=2000"]
     words += [] if driver.options.old_executable else ["--replay"]
     driver.run_command("decisions", *words, start_ns=time.monotonic_ns() + int((start_time - time.time()) * 1e9))
 
 
-TOWER_STEPS = {hand_over_tower: 4, abandon_handover: 1, overload_tower: 1, query_decisions: 3}
+TOWER_STEPS = {hand_over_tower: 4, abandon_handover: 1, overload_tower: 2, query_decisions: 3}

@@ -7,7 +7,9 @@ from typing import BinaryIO
 
 import numpy as np
 
-FEATURE_COUNT = 32
+FEATURE_COUNT = 64
+"""Rows of fewer than 48 features have no coarse levels."""
+TOWER_FEATURE_COUNT = 16
 CLASS_COUNT = 4
 DECISION_TYPES = ("handoff", "interference")
 ROLES = ("tower", "hub")
@@ -27,6 +29,7 @@ LOCAL, ESCALATED, FALLBACK = 1, 2, 3
 SOURCES = ("", "local", "escalated", "local_fallback")
 NOT_READY, OVERLOADED = 1, 6
 PROVISIONAL, REDUCED_PRECISION, FALLBACK_MODEL = 1, 2, 4
+COARSE_LEVEL_SHIFT = 3
 CLIENTS = ("native", "http", "python")
 _CLIENT_SHIFT = 56
 
@@ -51,6 +54,6 @@ def build_row_pool(tower_id: str) -> np.ndarray:
     rows["type"] = random.integers(2, size=len(rows))
     rows["features"] = random.normal(size=(len(rows), FEATURE_COUNT))
     weights = np.random.default_rng(0).normal(size=(2, FEATURE_COUNT, CLASS_COUNT))
-    weights[:, FEATURE_COUNT // 2 :] *= 0.4
+    weights[:, TOWER_FEATURE_COUNT:] *= 0.25
     rows["label"] = np.einsum("rf,rfc->rc", rows["features"], weights[rows["type"]]).argmax(axis=1)
     return rows

@@ -46,7 +46,7 @@ MUTATIONS = {
     "failover": ["stop_escalations"],
     "canary": ["run_unreleased_generations"],
     "waves": ["leave_wave"],
-    "hold": ["forget_rollout"],
+    "hold": ["forget_rollout", "miss_wave"],
     "audit_log": ["clear_audit_log"],
     "confirmed_command": ["invert_pause", "add_pin", "release_during_pause", "undo_last_command"],
     "publish": ["import_other_model", "drop_costs", "publish_stale_export", "learn_from_other_model"],
@@ -90,12 +90,15 @@ def apply_mutation(history: History, name: str) -> None:
         case "retag_decision":
             local_row["generation"] = first.number
         case "use_first_hub_model":
-            last.hub = first.hub
+            history.generations[escalated_row["generation"]].hub = first.hub
         case "invert_precision_flags":
             rows["flags"] ^= REDUCED_PRECISION
         case "raise_coarse_level":
             for received in (record.received for record in history.towers.values()):
                 received["flags"][received["flags"] & REDUCED_PRECISION > 0] += 1 << COARSE_LEVEL_SHIFT
+        case "miss_wave":
+            for record in history.towers.values():
+                record.received["generation"] = first.number
         case "clear_audit_log":
             events["operator_command"].clear()
         case "label_escalation_local":
@@ -173,7 +176,7 @@ def apply_command_mutation(history: History, name: str) -> None:
     core, last = get_core(status), generations[max(generations)]
     learned = [generation for generation in generations.values() if generation.kind == "learned"]
     imports = [event for event in list_confirmed(history, "publish") if event.get("sources")]
-    rollback = list_confirmed(history, "rollback")[-1]
+    rollback = [event for event in list_confirmed(history, "rollback") if "--shadow" not in event["words"]][-1]
     match name:
         case "invert_pause":
             core["paused"] = not core["paused"]

@@ -98,7 +98,7 @@ def check_revocations(history: History) -> Iterator[str]:
 
 def check_audit_log(history: History) -> Iterator[str]:
     """A core node logs each confirmed command with its operator."""
-    entries = [entry for entry in history.events["operator_command"] if entry["result"] == "succeeded"]
+    entries = [entry for entry in history.events["operator_command"] if entry.get("result") == "succeeded"]
     for event in list_confirmed(history, "publish", "promote", "rollback", "pause", "resume", "pin", "unpin"):
         words = event["words"]
         operator = Path(words[words.index("--credentials") + 1]).name if "--credentials" in words else "operator"

@@ -6,6 +6,8 @@ import numpy as np
 from check_commands import get_core, list_commands, list_rejected_lineages, name_lineage
 from history import History, describe_command
 
+MAX_ARRIVAL_S = 5
+
 
 def is_effective(event: dict) -> bool:
     """Return whether the command has, or may have, taken effect."""
@@ -33,6 +35,7 @@ def check_waves(history: History) -> Iterator[str]:
 def check_holds(history: History) -> Iterator[str]:
     """A confirmed hold or shadow run lasts, with all its waves, until a command or a rejection ends it."""
     rejected, label, is_shadow, tower_ids = list_rejected_lineages(history), None, False, set()
+    held_times_s = {}
     for event in list_commands(history, "publish", "promote", "rollback", "status"):
         words, core = event["words"], get_core(event)
         if words[0] != "status" and is_effective(event):
@@ -52,3 +55,10 @@ def check_holds(history: History) -> Iterator[str]:
                 yield f"{describe_command(event)} shows the waves {rollout['waves']}; expected the towers {tower_ids}"
             elif rollout["state"] == "held" and core["release"]["released"] > generation.number:
                 yield f"{describe_command(event)}: generation {core['release']['released']} was released in a hold"
+            elif rollout["state"] == "held" and not event["is_degraded"]:
+                since_s = held_times_s.setdefault((generation.number, len(tower_ids)), event["time_s"])
+                late_ids = [
+                    key for key in tower_ids if history.find_arrival_s(key, generation.number) > event["time_s"]
+                ]
+                if late_ids and event["time_s"] > since_s + MAX_ARRIVAL_S:
+                    yield f"{describe_command(event)}: {late_ids} do not run the held generation {generation.number}"

@@ -6,7 +6,7 @@ import shutil
 import time
 
 from driver import Driver
-from model_steps import try_revoked_credentials
+from model_steps import resume_learning, try_revoked_credentials
 
 
 def change_fleet(driver: Driver, *words: object) -> dict:
@@ -155,7 +155,7 @@ def replace_hub(driver: Driver) -> None:
     """Add a hub, and retire a running one. Its last deltas need a fold, so releases are resumed first."""
     hub_id = driver.random.choice(driver.hub_ids)
     add_hub(driver)
-    driver.run_command("resume", expected_status=0)
+    resume_learning(driver)
     change_fleet(driver, "retire-hub", hub_id)
     driver.stop_nodes(driver.list_machine_ids(hub_id))
     driver.hub_ids.remove(hub_id)

@@ -87,6 +87,13 @@ def promote_import(driver: Driver) -> None:
         driver.run_command("promote", *choose_operator(driver), tower_ids=driver.tower_ids)
 
 
+def resume_learning(driver: Driver) -> None:
+    """End a pause and a hold, each of which stops the folds."""
+    driver.run_command("resume", expected_status=0)
+    while driver.read_status() and (driver.status["core"]["rollout"] or {}).get("is_held"):
+        driver.run_command("promote", tower_ids=driver.tower_ids)
+
+
 def export_models(driver: Driver) -> None:
     words = [choose_generation(driver)] if driver.random.random() < 0.3 else []
     words += ["--format", driver.random.choice(["onnx", "safetensors"]), "--output", driver.create_path("export")]

@@ -12,7 +12,7 @@ from driver import Driver
 from fault_steps import FAULT_STEPS, upgrade_fleet
 from fleet_steps import FLEET_STEPS
 from history import History
-from model_steps import MODEL_STEPS, query_core, run_random_steps
+from model_steps import MODEL_STEPS, query_core, resume_learning, run_random_steps
 from rollout_steps import ROLLOUT_STEPS
 from tower_steps import TOWER_STEPS
 
@@ -42,7 +42,7 @@ def parse_options() -> argparse.Namespace:
 
 def finish_learning(driver: Driver) -> None:
     """Stop the outcomes, and wait until no generation has been committed for four periods."""
-    driver.run_command("resume", expected_status=0)
+    resume_learning(driver)
     driver.native_recorder.terminate()
     heads = []
 

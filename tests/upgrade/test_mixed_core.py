@@ -27,8 +27,8 @@ class ReleasedState(msgspec.Struct):
     format_version: Literal[1, 2, 3, 4]
 
 
-async def downgrade_nodes(core, monkeypatch, *node_ids):
-    """Store a state of release 0.4.3. Return the mutable set of the nodes that report its formats."""
+async def downgrade_reports(monkeypatch, *node_ids):
+    """Return the mutable set of the nodes that report the formats of release 0.4.3."""
     older_ids, build_report = set(node_ids), reporting._build_report
 
     def build_older_report(context, *arguments):
@@ -37,6 +37,12 @@ async def downgrade_nodes(core, monkeypatch, *node_ids):
 
     monkeypatch.setattr(reporting, "_build_report", build_older_report)
     await asyncio.sleep(15)
+    return older_ids
+
+
+async def downgrade_nodes(core, monkeypatch, *node_ids):
+    """Also store a state of release 0.4.3."""
+    older_ids = await downgrade_reports(monkeypatch, *node_ids)
     replica = core.services[await core.get_leader_id()].replica
     base = await replica.read_snapshot()
     state = replace(base.state.update_release(fleet_format=1), format_version=4)
@@ -134,12 +140,26 @@ async def test_core_that_precedes_its_hubs_advises_their_upgrade_instead_of_excl
     assert "`cellcascade exclude HUB`" in await read_advice()
 
 
+def build_cost_pair(seed):
+    pair, rule = build_pair(seed), DeferralRule((), bytes(2 * 4 * 5), plain_threshold=0.0625)
+    return dataclasses.replace(pair, gates=(replace(pair.gates[0], scorer=bytes(4 * 5), deferral=rule),))
+
+
+@run_on_core(run_simulated_hub, is_published=False)
+async def test_first_generation_has_no_deferral_rule_while_a_connected_node_would_ignore_it(core, monkeypatch):
+    older_ids = await downgrade_reports(monkeypatch, "m1")
+    await core.client.publish_models(build_cost_pair(1), skip_canary=True)
+    await asyncio.sleep(5)
+
+    (gate,) = core.get_snapshot().manifests[1].gates
+    assert (gate.deferral, gate.scorer, gate.threshold, gate.fallback) == (None, b"", 0.0625, b"")
+    assert "m1" in core.nodes[await core.get_leader_id()].context.conditions["upgrade_incomplete"]
+    older_ids.clear()
+    await wait_until(lambda: core.get_snapshot().state.release.fleet_format == FLEET_FORMAT)
+
+
 @run_on_core()
 async def test_gates_have_no_deferral_rule_while_a_node_would_ignore_it(core, monkeypatch):
-    def build_cost_pair(seed):
-        pair, rule = build_pair(seed), DeferralRule((), bytes(2 * 4 * 5), plain_threshold=0.0625)
-        return dataclasses.replace(pair, gates=(replace(pair.gates[0], scorer=bytes(4 * 5), deferral=rule),))
-
     await core.client.publish_models(build_cost_pair(1), skip_canary=True)
     replica = core.services[await core.get_leader_id()].replica
     monkeypatch.setattr("cellcascade.core.format_gate.FormatGate._raise_fleet_format", lambda *_: asyncio.sleep(0))

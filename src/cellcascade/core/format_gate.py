@@ -40,6 +40,9 @@ class FormatGate:
         if node_ids := self._list_blocking_ids(self._context.fleet.cores_by_id):
             raise RetryLaterError(f"the core commits nothing until {', '.join(node_ids)} reports that it is upgraded")
 
+    def get_connected_format(self) -> int:
+        return min([FLEET_FORMAT, *(node.fleet_format for node in self._status.get_connected_nodes().values())])
+
     def advise_hub_upgrade(self, hub_ids: Container[str]) -> str | None:
         """Return the remedy if connected machines of `hub_ids` run a release that cannot count in a quorum."""
         fleet, connected = self._context.fleet, self._status.get_connected_nodes()

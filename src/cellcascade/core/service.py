@@ -49,7 +49,7 @@ class CoreService:
         telemetry = CoreTelemetry(context, transport, partial(self.fleet_status.store_core_report, context.node_id))
         self._runners = [Maintenance(context, replica).run, telemetry.run]
         gate = FormatGate(context, replica, self.fleet_status)
-        replica.check_format = gate.check_can_commit
+        replica.check_format, replica.get_connected_format = gate.check_can_commit, gate.get_connected_format
         count_towers = self.fleet_status.count_connected_towers
         leadership = Leadership(context, store, replica, count_towers, lambda: keyring.can_sign() and gate.can_lead())
         intake = BatchIntake(context, site_router, replica, leadership, self.fleet_status)

@@ -117,6 +117,8 @@ class Replica:
         """By hub ID: the horizon for the next ledger."""
         self.check_format: Callable[[], None] = lambda: None
         """Raises RetryLaterError while a core node could not decode a commit."""
+        self.get_connected_format: Callable[[], int] = lambda: FLEET_FORMAT
+        """Returns the lowest FLEET_FORMAT that a connected node reports."""
         self.blobs = ReplicatedBlobs(context, transport, router)
         self._context = context
         self._store = store
@@ -231,6 +233,9 @@ class Replica:
         state = base.state
         if state.promise.ballot and count_remaining_numbers(state.min_generation, state.next_generation) <= 0:
             raise RetryLaterError(f"epoch {state.min_generation} has used its numbers, and awaits a recovery quorum")
+        if not base.head and successor.kind == "import":  # An empty state has the newest format, whichever nodes run.
+            release = replace(base.state.release, fleet_format=self.get_connected_format())
+            base = base.replace_state(replace(base.state, release=release))
         manifest, snapshot, contents = await asyncio.to_thread(self._build_successor, base, successor)
         models, model_refs = (successor.pair.tower, successor.pair.hub), (manifest.tower, manifest.hub)
         state = await self._replicate_blobs(snapshot, contents, models, model_refs)

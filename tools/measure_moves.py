@@ -2,7 +2,8 @@
 
     python -m tools.measure_moves OUTPUT_DIRECTORY
 
-The core, the four hubs that take part and six of the towers are daemons. The other nodes are only listed.
+The core, the four hubs that take part and six of the towers are daemons. The other nodes are only listed, and
+their hubs are excluded, because a move needs a write quorum.
 """
 
 import sys
@@ -16,7 +17,8 @@ from tests.waiting import block_until
 
 TOWER_IDS_BY_HUB = {f"hub-{hub}": [f"t-{hub}-{index}" for index in range(150)] for hub in range(60)}
 RUNNING_TOWER_IDS = TOWER_IDS_BY_HUB["hub-0"][:6]
-RUNNING_MACHINE_IDS = [f"hub-{hub}-{name}" for hub in range(4) for name in "abc"]
+RUNNING_HUB_COUNT = 4
+RUNNING_MACHINE_IDS = [f"hub-{hub}-{name}" for hub in range(RUNNING_HUB_COUNT) for name in "abc"]
 
 
 def has_confirmed_version(fleet: LocalFleet, version: int) -> bool:
@@ -31,6 +33,9 @@ def main(directory: Path) -> None:
         for node_id in ("core", *RUNNING_MACHINE_IDS, *RUNNING_TOWER_IDS):
             fleet.start_node(node_id)
         block_until(lambda: fleet.run_command("status")["fleet"]["towers"]["connected_count"] == 6, 120)
+        fleet.run_command("exclude", *list(TOWER_IDS_BY_HUB)[RUNNING_HUB_COUNT:])
+        models = fleet.run_command("train", "--simulated", "--steps=300", "--hub-widths=32", "--output=models")
+        fleet.run_command("publish", "--tower", models["tower"], "--hub", models["hub"])
         settings = load_fleet(fleet.directory / "fleet.toml")
         home_ids = {tower.id: tower.hub for tower in settings.towers}
         moved_ids = home_ids | {key: settings.standby_hub_ids[key] for key in TOWER_IDS_BY_HUB["hub-0"]}

@@ -41,6 +41,11 @@ They were reasoned, not measured.
   has the tip but not that generation, and a site that was down has neither. The leader now takes the lineage's first generation that either archive has.
 - When the last generation of an unvalidated import left the core, the core ended its validation and forgot its suspicion. A backup or an archive then returned it as healthy.
   The test for that case had passed only because its 64 imports left no tips, so nothing was archived. The validation now becomes inactive, and the suspicion stays.
+- Seed 200003 with `--rollouts`, at `d08b71f2`, folded a delta twice. Its tip had left for the archive, so only the core's ledger listed it. The core lost its disk while a hub held
+  the delta again. This was possible before, and the additional tips made it likely at a limit of one branch. The leader now marks a leaving tip in its archive, and
+  the read-back ends by merging the marked tips' ledgers from both sites. If the archive is lost too, so is the first fold. Storing that ledger on the hubs would need no archive,
+  but a new field of the release, and a download and a retention rule on every hub. The read-back waits for an unreadable archive only at the branch limit, so it can
+  miss one if the limit was raised since.
 
 ## Cost
 

@@ -9,12 +9,14 @@ from cellcascade.lab.simulation.disk import VirtualDisk
 from tests.core.recovery.support import (
     TOPOLOGIES,
     count_folds,
+    destroy_machines,
     find_generation,
+    get_condition,
     has_deltas,
     restore_disks,
     upload_delta,
 )
-from tests.core.support import build_delta, build_pair, wait_until
+from tests.core.support import MACHINE_IDS, build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
 
@@ -97,3 +99,27 @@ async def test_generation_without_an_audit_blob_outlasts_an_archive_outage(core,
     assert any(name.startswith(f"{number}.") for name in node.archive.list_files("manifests"))
     await core.client.roll_back(to=number)
     assert await count_folds(core, delta, pair) == 1
+
+
+@pytest.mark.parametrize("is_archive_unreadable", [False, True])
+@run_on_core(run_simulated_hub, retained_generations=2, retained_branches=1)
+async def test_delta_of_an_archived_tip_is_not_folded_again_after_a_core_loss(core, is_archive_unreadable):
+    delta, _, number = await fold_into_new_lineage(core, 1)
+    for sequence in (2, 3, 4):
+        await fold_into_new_lineage(core, sequence)
+    assert number not in core.get_snapshot().state.retained
+    archive = core.nodes[await core.get_leader_id()].archive
+    destroy_machines(core, MACHINE_IDS)  # Their workers still had the tip.
+    await asyncio.sleep(30)
+
+    archive.is_unreadable = is_archive_unreadable
+    count = len(core.list_events("read_back_finished"))
+    restore_disks(core)
+    await asyncio.sleep(60)
+    if is_archive_unreadable:
+        assert "cannot read the branches in the archive" in await get_condition(core, "hubs_unread")
+        assert len(core.list_events("read_back_finished")) == count
+        archive.is_unreadable = False
+
+    await wait_until(lambda: len(core.list_events("read_back_finished")) > count)
+    assert delta.id in core.get_snapshot().ledger

@@ -98,7 +98,7 @@ async def test_round_is_rejected_if_the_rows_cannot_be_converted(core):
 
 
 @pytest.mark.parametrize("is_first_naming_retained", [True, False])
-@run_on_core(run_simulated_hub, core_ids=("east",), generation_period_s=4, retained_generations=2)
+@run_on_core(run_simulated_hub, core_ids=("east",), generation_period_s=4, retained_generations=2, retained_branches=8)
 async def test_rows_of_a_pinned_generation_follow_later_names_after_a_core_loss(core, is_first_naming_retained):
     await core.client.set_validation_rows(encode_rows(ROWS, build_pair().schema))
     await core.client.set_pinned(1, True)
@@ -120,7 +120,7 @@ async def test_rows_of_a_pinned_generation_follow_later_names_after_a_core_loss(
     assert record.verdict != "rejected" and (rows.features == ROWS.features[:, ::-1]).all()
 
 
-@run_on_core(run_simulated_hub, core_ids=("east",), generation_period_s=4, retained_generations=2)
+@run_on_core(run_simulated_hub, core_ids=("east",), generation_period_s=4, retained_generations=2, retained_branches=8)
 async def test_round_is_rejected_if_the_backup_precedes_the_lost_names(core):
     await core.client.set_validation_rows(encode_rows(ROWS, build_pair().schema))
     await core.client.set_pinned(1, True)

@@ -91,7 +91,7 @@ async def test_peers_replace_permanently_unreadable_files(core):
 
 
 @pytest.mark.parametrize("is_queue_unreadable", [False, True])
-@run_on_core(core_ids=SINGLE_SITE, retained_generations=2, retained_branches=1)
+@run_on_core(core_ids=SINGLE_SITE, retained_generations=2, retained_branches=1, expire_branches=True)
 async def test_generations_stay_until_the_archive_has_them(core, is_queue_unreadable):
     node = core.nodes["east"]
     node.archive.is_full = True

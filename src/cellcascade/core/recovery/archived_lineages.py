@@ -9,7 +9,7 @@ from cellcascade.config.fleet import Role
 from cellcascade.core.store.archive_reader import (
     ArchiveSource,
     get_archive,
-    list_archived_manifests,
+    list_archived_files,
     read_archived_manifest,
 )
 from cellcascade.core.store.replica import Replica
@@ -63,7 +63,7 @@ class ArchivedLineages:
 
     def _read_first_manifest(self, archive: Disk, lineage: int) -> Signed:
         """The archive lacks the generation that began `lineage` if it was added later, or its site was down."""
-        for number, name in list_archived_manifests(archive, lineage):
+        for number, name in list_archived_files(archive, "manifests", lineage):
             with contextlib.suppress(InputError, *DECODE_ERRORS):  # A later generation replaces a damaged one.
                 if name not in self._lineages:
                     body = decode_signed(archive.read_file(f"manifests/{name}")).body

@@ -1,6 +1,7 @@
 """Compares what hub machines store with the core's state, and reads back the generations that the core lacks."""
 
 import asyncio
+import dataclasses
 from collections.abc import Container, Iterable
 
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from cellcascade.core.policy.branches import add_branch_tip
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.recovery.adoption import adopt_generations
+from cellcascade.core.recovery.archived_ledgers import ArchivedLedgers
 from cellcascade.core.recovery.archived_lineages import ArchivedLineages
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.store.leadership import Leadership
@@ -47,6 +49,7 @@ class InventoryService:
         self._intake = intake
         self._keyring = keyring
         self._archives = ArchivedLineages(context, transport, router, replica, keyring)
+        self._archived_ledgers = ArchivedLedgers(context, transport, router, replica, keyring)
         self._holder_ids: dict[int, set[str]] = {}
         """The machines that have offered each generation that the core needs. They repeat their offers."""
         self._min_generation = 0
@@ -82,8 +85,7 @@ class InventoryService:
             return
         unread_ids = self._list_unread_hubs(state, {key for key, numbers in self._needed_offers.items() if not numbers})
         if not unread_ids or self._has_read_final_folds(base, read_back, unread_ids):
-            await self._replica.commit_state(base, replace(state, unread_hub_ids=()).update_release(read_back=None))
-            self._context.log.emit_event("read_back_finished")
+            await self._finish_read_back(base, read_back)
             return
         is_late = asyncio.get_running_loop().time() > self._min_generation_s + fleet.release.generation_period_s
         absent_ids = self._list_unread_hubs(state, self._needed_offers) or unread_ids
@@ -95,6 +97,25 @@ class InventoryService:
         self._context.set_condition(UNREAD_CONDITION_NAME, explanation if is_late or read_back.is_forced else None)
         if unread_ids != state.unread_hub_ids:
             await self._replica.commit_state(base, replace(state, unread_hub_ids=unread_ids))
+
+    async def _finish_read_back(self, base: Snapshot, read_back: ReadBack) -> None:
+        """Tips leave only at the branch limit. Below it, an archive that cannot be read holds no deltas back."""
+        is_at_limit = len(read_back.tips) >= self._context.fleet.release.retained_branches
+        try:
+            archived = await self._archived_ledgers.read_ledger(base, is_at_limit)
+        except RetryLaterError as error:
+            explanation = f"{error}; hubs hold the deltas from before generation {read_back.end_number}"
+            self._context.set_condition(UNREAD_CONDITION_NAME, explanation)
+            raise
+        if (base := self._replica.snapshot).state.get_read_back() != read_back:  # Another recovery has followed.
+            return
+        base = base.replace_state(replace(base.state, unread_hub_ids=()).update_release(read_back=None))
+        if archived.hubs:
+            ledger = await asyncio.to_thread(base.ledger.merge_ledger, archived)
+            await self._replica.commit_snapshot(dataclasses.replace(base, ledger=ledger))
+        else:
+            await self._replica.commit_state(base, base.state)
+        self._context.log.emit_event("read_back_finished")
 
     def _list_unread_hubs(self, state: CoreState, machine_ids: Container[str]) -> tuple[str, ...]:
         """Return the hubs of the open read-back that have fewer than two of `machine_ids`."""

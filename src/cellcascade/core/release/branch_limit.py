@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cellcascade.core.policy.branches import list_contained_tips
 from cellcascade.core.polling import repeat_step
-from cellcascade.core.store.archive_reader import list_archived_manifests
+from cellcascade.core.store.archive_reader import TIP_DIRECTORY, list_archived_files
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica
@@ -106,7 +106,7 @@ def _is_delta_archived(archive: Disk, core_ledger: Ledger, delta_id: DeltaId) ->
     """Search the ledgers of the archived branch tips from the horizon of `delta_id` on. This blocks."""
     horizon = min(ids.horizon for ids in core_ledger.hubs.values() if delta_id in ids)
     blobs, covered_numbers = BlobStore(archive, is_archive=True), set()
-    for number, name in reversed(list_archived_manifests(archive, horizon)):
+    for number, name in reversed(list_archived_files(archive, "manifests", horizon)):
         with contextlib.suppress(InputError, FileNotFoundError, *DECODE_ERRORS):
             manifest = msgspec.msgpack.decode(decode_signed(archive.read_file(f"manifests/{name}")).body, type=Manifest)
             if manifest.ledger:
@@ -124,6 +124,13 @@ async def _remove_tip(context: NodeContext, replica: Replica, base: Snapshot) ->
     if (removable := await _find_removable_tip(context, base)) is None:
         return False
     number, is_archived = removable
+    if is_archived and context.archive:
+        try:
+            await asyncio.to_thread(context.archive.write_file, f"{TIP_DIRECTORY}/{_format_name(base, number)}", b"")
+        except OSError:  # The archiver reports it. It must not stop the rounds of other lineages.
+            is_archived = False
+    if not (is_archived or context.fleet.release.expire_branches):
+        return False
     base = base.replace_branch_tips([tip for tip in base.state.branch_tips if tip != number])
     state = base.state.update_release()
     if is_archived:  # Logged first, because the process may end just after the commit.
@@ -143,10 +150,14 @@ async def _find_removable_tip(context: NodeContext, base: Snapshot) -> tuple[int
     served = {(manifest.lineage, manifest.weights_source) for manifest in heads}
     for number in base.state.branch_tips:
         if (manifests[number].lineage, manifests[number].weights_source) not in served:
-            name = f"manifests/{number}.{compute_manifest_hash(base.signed_manifests[number])}"
+            name = f"manifests/{_format_name(base, number)}"
             is_archived = False
             with contextlib.suppress(OSError):  # A failing archive must not stop the rounds of other lineages.
                 is_archived = archive is not None and await asyncio.to_thread(archive.get_size, name) is not None
             if is_archived or context.fleet.release.expire_branches:
                 return number, is_archived
     return None
+
+
+def _format_name(base: Snapshot, number: int) -> str:
+    return f"{number}.{compute_manifest_hash(base.signed_manifests[number])}"

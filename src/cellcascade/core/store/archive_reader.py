@@ -16,6 +16,9 @@ from cellcascade.node.context import NodeContext
 from cellcascade.storage.archive_disk import READ_TIMEOUT_S
 from cellcascade.storage.disk import Disk
 
+TIP_DIRECTORY = "tips"
+"""Has an empty file for each branch tip that has left the core, with the name of its manifest."""
+
 
 class ArchiveSource(PeerSource):
     """Reads the archive of `site_id`, which may be this node."""
@@ -30,9 +33,9 @@ class ArchiveSource(PeerSource):
         return await self._transport.call_method(peer_id, READ_ARCHIVED_BLOB, request, 2 * READ_TIMEOUT_S)
 
 
-def list_archived_manifests(archive: Disk, min_number: int) -> list[tuple[int, str]]:
-    """Return the number and the file name of each manifest from `min_number` on, in ascending order. This blocks."""
-    names = ((name.split(".")[0], name) for name in archive.list_files("manifests"))
+def list_archived_files(archive: Disk, directory: str, min_number: int) -> list[tuple[int, str]]:
+    """Return the generation and the name of each file from `min_number` on, in ascending order. This blocks."""
+    names = ((name.split(".")[0], name) for name in archive.list_files(directory))
     return sorted((int(prefix), name) for prefix, name in names if prefix.isdecimal() and int(prefix) >= min_number)
 
 

@@ -321,7 +321,7 @@ class Push:
         elif not await self._wait_until_drained(hub):
             cause = (
                 "two of its machines must report that every acknowledged delta is folded and every tower has left. "
-                "That takes until the next generation"
+                "That takes until the next generation, which a pause or a held import delays"
             )
         else:
             await self._read_current_release(consequence)

@@ -25,6 +25,10 @@ from cellcascade.node.intervals import sleep_interval
 from cellcascade.storage.watermarked_file import Freshness
 
 CALL_TIMEOUT_S = 2.0
+MAX_STARTING_CALL_COUNT = 24
+"""A write usually needs a TLS handshake with each machine. Hundreds at once would stall the leader's heartbeat."""
+MAX_START_S = 0.1
+"""After this time, an unanswered call no longer delays the next one."""
 
 
 class ForwardedRequest(msgspec.Struct, frozen=True):
@@ -58,6 +62,7 @@ class QuorumClient:
         self._changed_ids: set[str] = set()
         """The machines whose last answer is known to be out of date."""
         self._tasks = asyncio.TaskGroup()
+        self._start_slots = asyncio.Semaphore(MAX_STARTING_CALL_COUNT)
         router.add_handler(FORWARD_REQUEST, self._forward_request)
         router.add_handler(REQUEST_REFILL, self._handle_refill_request)
 
@@ -137,6 +142,8 @@ class QuorumClient:
             if not pending:
                 raise RetryLaterError("too few hubs have stored the core's records")
             await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            if len(pending) > MAX_STARTING_CALL_COUNT:  # Each check visits all machines.
+                await asyncio.wait(pending, timeout=MAX_START_S / 2)
             for call in [call for call in pending if call.done()]:
                 if (answer := call.result()) and is_counted(pending[call], answer):
                     counted[pending[call]] = answer
@@ -148,7 +155,13 @@ class QuorumClient:
             incarnation = self._refilled_incarnations.get(machine_id, 0)
             request = replace(request, records=self._records, refilled_incarnation=incarnation)
         self._pending_counts[machine_id] += 1
-        return self._tasks.create_task(self._call_machine(machine_id, request))
+        return self._tasks.create_task(self._call_in_turn(machine_id, request))
+
+    async def _call_in_turn(self, machine_id: str, request: StoreRequest) -> Answer | None:
+        async with self._start_slots:
+            call = self._tasks.create_task(self._call_machine(machine_id, request))
+            await asyncio.wait([call], timeout=MAX_START_S)
+        return await call
 
     async def _call_machine(self, machine_id: str, request: StoreRequest) -> Answer | None:
         answer, timeout_s = None, CALL_TIMEOUT_S + request.hold_s

@@ -41,7 +41,7 @@ CONDITION_NAME = "no_hub_quorum"
 CONFIRMATION_HOLD_S = 1.0
 ABSENCE_POLL_COUNT = 6
 """After a restart or a failover, the hubs need up to this many poll intervals to answer."""
-HEAD_START_S_PER_MACHINE = 0.003
+HEAD_START_S_PER_MACHINE = 0.001
 """The hubs poll a new release first, so that the TLS handshakes of a write do not delay a rollback."""
 
 

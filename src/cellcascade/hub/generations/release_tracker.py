@@ -201,10 +201,20 @@ class ReleaseTracker:
                     newest = await self._transport.call_method(site_id, WATCH_CORE, sequence, 1.1 * CORE_WATCH_S)
                     if newest > sequence:
                         sequence, self._preferred_site_id = newest, site_id
-                        if self._state.release is None or newest > self._state.release.sequence:
-                            self._core_poll_requested.set()
+                        await self._request_release(newest)
                     continue
             await asyncio.sleep(WATCH_RETRY_S if self._state.has_core_link else 1.0)
+
+    async def _request_release(self, sequence: int) -> None:
+        """In a large fleet, first wait one poll interval for the peer that polls for the hub."""
+
+        def has_release() -> bool:
+            return self._state.release is not None and self._state.release.sequence >= sequence
+
+        if self._state.can_omit_core_poll(interval_s := self._context.fleet.distribution.poll_interval_s):
+            await self.state_changed.wait_until(has_release, interval_s)
+        if not has_release():
+            self._core_poll_requested.set()
 
     async def _poll_site(self, site_id: str) -> bool:
         """Return whether `site_id` confirmed the current release."""

@@ -3,8 +3,8 @@
 import asyncio
 import math
 import time
-from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Collection, Mapping
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Mapping, Set
 
 from cellcascade.config.fleet import Hub
 from cellcascade.generation.waiting import consume_event
@@ -43,15 +43,18 @@ class FleetStatus:
         """Set by the releaser. A tower's reports of a healthy generation are kept until a newer one is healthy."""
         self.list_served_generations: Callable[[], list[int]] = list
         """The released generation is first."""
-        self.watched_ids: Collection[str] = ()
+        self.watched_ids: Set[str] = frozenset()
         """The towers of which the current trial needs every report."""
         self.list_queries: Callable[[str, HubReport], list[DecisionQuery]] = lambda machine_id, report: []
         self._context = context
         self._reports: dict[str, NodeReports] = {}
         """Includes disconnected nodes, so that the fallbacks of an outage are counted when it ends."""
         self._connected: dict[str, NodeReports] = {}
-        self._contact_times_s: OrderedDict[str, float] = OrderedDict()
-        """Of the connected nodes, oldest first, so that expiry visits no other node."""
+        self._contact_times_s: dict[str, float] = {}
+        self._contacts: deque[tuple[float, Collection[str]]] = deque()
+        """The times and nodes of the recent reports, oldest first, so that expiry visits no other node."""
+        self._served_ids_by_hub_id: dict[str, set[str]] = {}
+        """The towers and guests of each hub that has reported."""
         self._counted_reports: dict[str, bytes] = {}
         """Each tower's newest report that its hub's totals include. The first report of a boot adds nothing."""
         self._fleet = context.fleet
@@ -187,23 +190,26 @@ class FleetStatus:
         return Empty()
 
     async def _handle_report(self, peer: Peer, report: HubReport) -> ReportResponse:
+        """A large fleet has 30,000 unchanged IDs a second, so only set operations visit them."""
+        self._expire_nodes()
         fleet, now_s = self._context.fleet, asyncio.get_running_loop().time()
-        hub_id, requested_ids = fleet.get_hub(peer.node_id).id, []
+        if not (served_ids := self._served_ids_by_hub_id.get(hub_id := fleet.get_hub(peer.node_id).id)):
+            towers = *fleet.towers_by_hub_id[hub_id], *fleet.guests_by_hub_id[hub_id]
+            served_ids = self._served_ids_by_hub_id[hub_id] = {tower.id for tower in towers}
         self._store_report(peer.node_id, report.machine, now_s)
-        for tower_id in (*report.towers, *report.unchanged_ids):
-            if not (fleet.is_tower_of_hub(tower_id, hub_id) or fleet.is_guest_of_hub(tower_id, hub_id)):
-                continue
-            known, tower_report = self._reports.get(tower_id), report.towers.get(tower_id)
-            if tower_report:
-                self._store_report(tower_id, tower_report, now_s)
-                if known is None or known.boot_id != tower_report.boot_id:
-                    if known:
-                        self._count_reports(fleet.get_hub(tower_id).id, {tower_id: known})
-                    self._counted_reports[tower_id] = self._reports[tower_id].encoded_newest
-            elif known:
-                self._record_contact(tower_id, known, now_s)
-            if tower_id in self.watched_ids or not (known or tower_report):
-                requested_ids.append(tower_id)
+        for tower_id in filter(served_ids.__contains__, report.towers):
+            known = self._reports.get(tower_id)
+            self._store_report(tower_id, report.towers[tower_id], now_s)
+            if known is None or known.boot_id != report.towers[tower_id].boot_id:
+                if known:
+                    self._count_reports(fleet.get_hub(tower_id).id, {tower_id: known})
+                self._counted_reports[tower_id] = self._reports[tower_id].encoded_newest
+        unchanged_ids = served_ids.intersection(report.unchanged_ids)
+        disconnected_ids = unchanged_ids.difference(self._contact_times_s)
+        unknown_ids = disconnected_ids.difference(self._reports)
+        self._connected |= {key: self._reports[key] for key in sorted(disconnected_ids - unknown_ids)}
+        self._record_contacts(tuple(unchanged_ids - unknown_ids), now_s)
+        requested_ids = unknown_ids | (served_ids & self.watched_ids)
         queries, interval_s = self.list_queries(peer.node_id, report), len(fleet.towers) / REFRESHED_TOWERS_PER_S
         if interval_s <= fleet.telemetry.report_interval_s:
             return ReportResponse(queries)
@@ -218,24 +224,27 @@ class FleetStatus:
     def _store_report(self, node_id: str, report: NodeReport, now_s: float) -> None:
         reports = self._reports.get(node_id)
         if reports is None or reports.boot_id != report.boot_id or report.uptime_ms > reports.uptime_ms:
-            reports = self._reports[node_id] = add_report(reports, report, now_s, self.is_generation_healthy)
-            self._record_contact(node_id, reports, now_s)
+            reports = add_report(reports, report, now_s, self.is_generation_healthy)
+            self._reports[node_id] = self._connected[node_id] = reports
+            self._record_contacts((node_id,), now_s)
 
-    def _record_contact(self, node_id: str, reports: NodeReports, now_s: float) -> None:
-        self._connected[node_id], self._contact_times_s[node_id] = reports, now_s
-        self._contact_times_s.move_to_end(node_id)
+    def _record_contacts(self, node_ids: Collection[str], now_s: float) -> None:
+        self._contact_times_s |= dict.fromkeys(node_ids, now_s)
+        self._contacts.append((now_s, node_ids))
 
     def _expire_nodes(self) -> None:
         """Delete the nodes that the fleet file no longer lists, and disconnect those without a recent report."""
         fleet, times_s = self._context.fleet, self._contact_times_s
         if fleet is not self._fleet:
             self._fleet, self._summary, self._searches = fleet, None, {}
-            self._results_by_hub_id.clear()
+            self._results_by_hub_id, self._served_ids_by_hub_id = {}, {}
             for node_id in [node_id for node_id in self._reports if fleet.get_role(node_id) is None]:
                 for table in (self._reports, self._counted_reports, self._connected, times_s):
                     table.pop(node_id, None)
             for hub_id in self._totals_by_hub_id.keys() - fleet.hubs_by_id.keys():
                 del self._totals_by_hub_id[hub_id]
         oldest_s = asyncio.get_running_loop().time() - DISCONNECT_INTERVAL_COUNT * fleet.telemetry.report_interval_s
-        while times_s and next(iter(times_s.values())) <= oldest_s:
-            del self._connected[times_s.popitem(last=False)[0]]
+        while self._contacts and self._contacts[0][0] <= oldest_s:
+            for node_id in self._contacts.popleft()[1]:
+                if times_s.get(node_id, math.inf) <= oldest_s:
+                    del self._connected[node_id], times_s[node_id]

@@ -215,7 +215,7 @@ class Releaser:
         if self._has_seen_hub and not has_connected_hub:
             self._blind_until_s = now_s + MIN_OBSERVED_INTERVAL_COUNT * fleet.telemetry.report_interval_s
         if trial is None:
-            self._status.watched_ids = ()
+            self._status.watched_ids = frozenset()
             return None
         evaluator = self._get_evaluator(trial) or self._start_evaluation(self._build_evaluator(base, trial))
         clock = self._clock

@@ -3,7 +3,8 @@
 Each hub machine runs the production generation sync, delta service and telemetry, and calls the core over mutual TLS
 within its link budget. Its disk and its LAN are in memory. Towers are replaced by their reports and their deltas.
 An operator runs `cellcascade status`, and reads the metrics and the dashboard, every 10 s. In the phase
-`commands`, the operator also publishes a tower model of 4 MB, and then rolls it back.
+`commands`, the operator also publishes a tower model of 4 MB, rolls it back while hubs still download it,
+and then rolls back to it.
 """
 
 import argparse
@@ -78,7 +79,7 @@ HTTP_PORT = 6400
 POLL_INTERVAL_S = 10
 START_TIMEOUT_S = 180
 """A site needs several seconds to read a fleet file of 60,000 towers, and then connects to every hub machine."""
-COMMANDS_TIMEOUT_S = 90
+COMMANDS_TIMEOUT_S = 150
 ROLLBACK_DELAY_S = 8
 WORKLOAD = RadioSimulator(64)
 SAMPLE_ROW_COUNT = 32
@@ -115,7 +116,8 @@ class Machine(HttpTransport):
         log_disk, credentials = FileDisk(core.directory), core.load_credentials(machine_id)
 
         def write_event(event: dict[str, Any]) -> None:
-            log_disk.append_file(HUB_LOG_NAME, msgspec.json.encode(event | {"time": time.time()}) + b"\n")
+            if event["event"] != "delta_stored":  # The operator's process reads this log every second.
+                log_disk.append_file(HUB_LOG_NAME, msgspec.json.encode(event | {"time": time.time()}) + b"\n")
 
         log = EventLog(machine_id, write_event)
         self.context = NodeContext(machine_id, core.fleet, VirtualDisk(), log)
@@ -249,20 +251,29 @@ async def time_commands(core: CoreProcesses, pair: ModelPair) -> dict[str, objec
             number = await client.publish_models(pair, skip_validation=True, skip_canary=True)
             times["publish_confirmed_s"] = round(time.time() - start_s, 2)
             times["publish_committed_s"] = round(find_commit_time_s(core, number) - start_s, 2)
-            await asyncio.sleep(ROLLBACK_DELAY_S)
-            start_s = time.time()
-            number = await client.roll_back(release and release.released)
-            times["rollback_confirmed_s"] = round(time.time() - start_s, 2)
-            times["rollback_committed_s"] = round(find_commit_time_s(core, number) - start_s, 2)
-            arrivals: dict[str, float] = {}
-            while len(arrivals) < len(core.fleet.machines_by_id):
-                await asyncio.sleep(1)
-                events = (event for event in reversed(read_hub_events(core)) if event["event"] == "head_learned")
-                arrivals = {event["node"]: event["time"] for event in events if event["generation"] >= number}
-            times["rollback_at_last_hub_s"] = round(max(arrivals.values()) - start_s, 2)
+            for name, target in (("rollback", release and release.released), ("second_rollback", number)):
+                await asyncio.sleep(ROLLBACK_DELAY_S)
+                start_s = time.time()
+                number = await client.roll_back(target)
+                times[f"{name}_confirmed_s"] = round(time.time() - start_s, 2)
+                times[f"{name}_committed_s"] = round(find_commit_time_s(core, number) - start_s, 2)
+                times[f"{name}_at_last_hub_s"] = round(
+                    await wait_for_machines(core, "head_learned", number) - start_s, 2
+                )
+                await wait_for_machines(core, "generation_loaded", number)
     except (CallError, InputError, TimeoutError) as error:
         times["command_error"] = repr(error)
     return times
+
+
+async def wait_for_machines(core: CoreProcesses, event_name: str, number: int) -> float:
+    """Return the time by which every hub machine had logged `event_name` for generation `number` or a later one."""
+    times_s: dict[str, float] = {}
+    while len(times_s) < len(core.fleet.machines_by_id):
+        await asyncio.sleep(1)
+        events = (event for event in reversed(read_hub_events(core)) if event["event"] == event_name)
+        times_s = {event["node"]: event["time"] for event in events if event["generation"] >= number}
+    return max(times_s.values())
 
 
 def find_commit_time_s(core: CoreProcesses, number: int) -> float:

@@ -69,7 +69,7 @@ class Delta(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
-class ReceiptEntry(msgspec.Struct, frozen=True, array_like=True):
+class ReceiptEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     id: DeltaId
     sha256: Sha256
     """Hash of the encoded Delta."""

@@ -10,6 +10,7 @@ from cellcascade.core.validation.child_process import run_in_child
 from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.delta.merge import BatchSum, SampleSet
 from cellcascade.delta.patch import apply_patch
+from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
 from cellcascade.model.spec import Gate, ModelPair
 from cellcascade.storage.blob_store import BlobStore
@@ -30,15 +31,17 @@ def fold_batches(
     If the round keeps ending the child, its deltas are folded without any labelled row, and the candidate is rejected.
     """
     run_child = functools.partial(run_in_child, blobs, _build_patches, parent)
+    child_sum = copy.copy(batch_sum)
+    child_sum.entries = []  # Only the receipt needs them, and pickling 60,000 in both directions takes a second.
     try:
-        candidate, gates = run_child(released, batch_sum, state, settings, generation, trusted_rows)
+        candidate, gates = run_child(released, child_sum, state, settings, generation, trusted_rows)
     except (ChildProcessError, InputError) as error:
-        deltas_only = copy.copy(batch_sum)
-        deltas_only.sample_set = SampleSet(0)
-        candidate, gates = run_child(None, deltas_only, None, settings, generation, None)
+        child_sum.sample_set = SampleSet(0)
+        candidate, gates = run_child(None, child_sum, None, settings, generation, None)
         candidate = dataclasses.replace(candidate, rejection=f"the round's labelled rows cannot be evaluated: {error}")
     hub = parent.hub if candidate.hub_patch is None else apply_patch(parent.hub, candidate.hub_patch)
-    return dataclasses.replace(candidate, pair=ModelPair(apply_patch(parent.tower, candidate.tower_patch), hub, gates))
+    pair = ModelPair(apply_patch(parent.tower, candidate.tower_patch), hub, gates)
+    return dataclasses.replace(candidate, pair=pair, receipt=Receipt(list(batch_sum.entries), candidate.receipt.step))
 
 
 def _build_patches(

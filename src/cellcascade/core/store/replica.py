@@ -309,9 +309,11 @@ class Replica:
         """Return the manifest, `base` with it as the head, and the generation's blobs except the two models'."""
         fleet, parent, number = self._context.fleet, base.head, base.state.next_generation
         additions = number, successor.receipt.entries, self.horizons, [hub.id for hub in fleet.hubs]
-        core_ledger = base.ledger.merge_ledger(successor.ledger).add_generation(*additions)
+        ledger = core_ledger = successor.ledger.add_generation(*additions)
+        if successor.ledger is not base.ledger:
+            core_ledger = base.ledger.merge_ledger(successor.ledger).add_generation(*additions)
         receipt_data = msgspec.msgpack.encode(successor.receipt)
-        ledger_data = msgspec.msgpack.encode(successor.ledger.add_generation(*additions))
+        ledger_data = msgspec.msgpack.encode(ledger)
         graph, origin = base.build_graph(), successor.weights_parent
         if origin:  # A manifest from the archive may be absent from the graph.
             origin = graph.manifests.get(origin.number, origin)

@@ -14,10 +14,13 @@ import pytest
 from cellcascade.admin.core_client import CALL_TIMEOUT_S, CoreClient
 from cellcascade.config.fleet import Role
 from cellcascade.core.http_server import MAX_HUB_CALLS_PER_ITERATION, CoreHttpServer
+from cellcascade.core.quorum.client import CALL_TIMEOUT_S as QUORUM_CALL_TIMEOUT_S
+from cellcascade.core.quorum.client import MAX_STARTING_CALL_COUNT, QuorumClient
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.replica import ConflictError, Replica
 from cellcascade.generation.messages import POLL_CORE
 from cellcascade.generation.operator_messages import GET_STATUS, ROLL_BACK, CoreStatus
+from cellcascade.generation.quorum import Answer, StoreRequest
 from cellcascade.generation.registry_messages import READ_REGISTRY, RegistryStatus
 from cellcascade.hub.generations.registry_client import RegistryClient
 from cellcascade.hub.generations.state import HubGenerationState
@@ -30,6 +33,7 @@ from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.rpc import Empty, Method, Peer, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
+from cellcascade.storage.watermarked_file import Freshness
 from cellcascade.telemetry.messages import REPORT_HUB
 from tests.core.support import SITE_IDS, build_pair
 from tests.core.virtual_core import run_on_core
@@ -179,6 +183,28 @@ def test_slow_registry_read_is_neither_repeated_on_other_routes_nor_cancelled():
         assert calls.count("answered") == 5
 
     VirtualLoop(0).run_coroutine(read_registry())
+
+
+@pytest.mark.parametrize("silent_hub_count", [0, 40])
+def test_quorum_write_starts_few_calls_at_once_and_passes_silent_machines(silent_hub_count):
+    fleet, start_times_s = build_fleet(100, 1), []
+    silent_ids = {machine.id for hub in fleet.hubs[:silent_hub_count] for machine in hub.machines}
+
+    async def call_method(machine_id, method, request, timeout_s):
+        start_times_s.append(asyncio.get_running_loop().time())
+        await asyncio.sleep(60 if machine_id in silent_ids else 0.02)
+        return Answer(request.records, 1, Freshness.CURRENT)
+
+    async def store_records():
+        context = NodeContext("core-a", fleet, VirtualDisk(), mock.Mock())
+        client = QuorumClient(context, mock.Mock(call_method=call_method), Router(), lambda: True)
+        async with run_components(client), asyncio.timeout(2 * QUORUM_CALL_TIMEOUT_S):
+            await asyncio.sleep(0)
+            hub_sets = (tuple(fleet.hubs_by_id),)
+            await client.store_records(StoreRequest(), lambda coverage: coverage.can_write(hub_sets), {})
+
+    VirtualLoop(0).run_coroutine(store_records())
+    assert max(Counter(round(time_s, 2) for time_s in start_times_s).values()) <= MAX_STARTING_CALL_COUNT
 
 
 async def test_status_and_later_calls_do_not_wait_for_a_dead_site(core):

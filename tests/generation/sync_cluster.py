@@ -54,6 +54,7 @@ class ScriptedCore:
         self.model_bytes = MODEL_BYTES
         self.min_generation = 1
         self.moves_version = 0
+        self.max_poll_interval_s = 0.0
         self.disk = VirtualDisk()
         self.blobs = BlobStore(self.disk)
         self.chain = ManifestChain(KEYRING)
@@ -77,7 +78,7 @@ class ScriptedCore:
 
     async def run(self, node):
         async def handle_poll(peer, poll):
-            return CoreRelease(self.signed_release)
+            return CoreRelease(self.signed_release, None, self.max_poll_interval_s)
 
         async def handle_watch(peer, sequence):
             await self.release_changed.wait_until(lambda: self.release.sequence > sequence, CORE_WATCH_S)

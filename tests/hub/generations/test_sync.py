@@ -5,7 +5,7 @@ import msgspec
 import pytest
 
 from cellcascade.config.fleet import Role
-from cellcascade.generation.messages import POLL_MACHINE, MachinePoll
+from cellcascade.generation.messages import POLL_MACHINE, READ_MANIFESTS, MachinePoll
 from cellcascade.generation.model_store import list_model_blobs
 from cellcascade.hub.generations import installer
 from cellcascade.link.rpc import Peer, RejectedError
@@ -57,6 +57,26 @@ async def test_a_rollback_interrupts_the_download_of_a_hub(cluster):
     await cluster.wait_until(lambda: sum(list_uplink_bytes(cluster)) > 5000, 10)
     await cluster.wait_for_towers(cluster.core.roll_back(1), 5)
     assert sum(list_uplink_bytes(cluster)) < MODEL_BYTES
+
+
+@use_cluster
+async def test_one_machine_of_a_large_fleet_fetches_a_rollback_and_another_replaces_it(cluster):
+    async def list_readers(machine_ids, timeout_s):
+        """Return the machines that read the manifest of a new rollback from the core."""
+        reader_ids = set()
+        cluster.nodes["core"].router.check_caller = lambda peer, name: (
+            name == READ_MANIFESTS.name and reader_ids.add(peer.node_id)
+        )
+        number = cluster.core.roll_back(1)
+        await cluster.wait_until(lambda: all(number in cluster.loaded[key] for key in machine_ids), timeout_s)
+        return reader_ids
+
+    cluster.core.max_poll_interval_s = 10
+    await asyncio.sleep(15)
+    assert await list_readers(MACHINE_IDS, 0.5) == {"hub-a"}
+    await asyncio.sleep(2)
+    cluster.nodes["hub-a"].power_off()
+    assert await list_readers(MACHINE_IDS[1:], 1.5) <= {"hub-b", "hub-c"}
 
 
 @use_cluster

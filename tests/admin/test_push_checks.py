@@ -23,6 +23,7 @@ from cellcascade.generation.rollout import Rollout, Wave, build_tower_set
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.identity.credentials import format_group_serial, format_serial, load_credentials
 from cellcascade.link.rpc import UnreachableError
+from cellcascade.settings.encoding import decode_fleet, decode_settings
 from cellcascade.settings.messages import CORE_SCOPE
 from tests.admin.stub_core import FLEET, StubCore
 from tests.certificates import read_certificate
@@ -251,6 +252,31 @@ async def test_each_placement_of_a_tower_has_a_higher_count(tmp_path):
     core.accepts_writes = True
     await core.push(lambda deployment: deployment.change_towers({tower_id: {"standby_hub": True, "rehome_count": 0}}))
     assert [*counts, core.get_fleet().towers_by_id[tower_id].rehome_count] == [0, 1, 1, 2, 4]
+
+
+def test_a_reverted_move_may_pass_its_trial_at_the_standby_in_each_later_version(tmp_path):
+    core = StubCore(tmp_path, build_fleet([1, 1, 1]))
+    tower, original_text = core.initial_fleet.towers[0], (tmp_path / "fleet.toml").read_text()
+    core.reported_versions = {f"{tower.hub}-{name}": None for name in "abc"} | {tower.id: 0}
+
+    def read_tower_settings():
+        settings = decode_settings(core.packages[tower.hub].select_forwarded(tower.id))
+        return (
+            settings.hub_id,
+            decode_fleet(settings.fleet).towers_by_id[tower.id].rehome_count,
+            settings.standby_trial_ids,
+        )
+
+    async def push_twice():
+        with pytest.raises(InputError, match="was reverted"):
+            await core.push(lambda deployment: deployment.rehome_tower(tower.id, "hub-1"))
+        assert read_tower_settings() == (tower.hub, 2, {tower.id})
+        core.reported_versions[tower.id] = None  # It misses the revert.
+        (tmp_path / "fleet.toml").write_text(original_text)
+        await core.push()
+        assert read_tower_settings() == (tower.hub, 2, {tower.id})
+
+    VirtualLoop(0).run_coroutine(push_twice())
 
 
 async def test_a_hub_cannot_be_renamed(core):

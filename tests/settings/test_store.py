@@ -133,15 +133,19 @@ def test_a_trial_is_repeated_after_each_outage_and_rarely_for_settings_that_cut_
     assert context.settings_version == 2 * has_valid_settings and len(events) <= 7
 
 
+@pytest.mark.parametrize("reverted_count", [0, 2])
 @pytest.mark.parametrize("is_former_hub_down", [False, True])
-def test_the_trial_of_a_reverted_move_to_the_standby_is_not_repeated(tmp_path, is_former_hub_down):
-    """Version 1 moves the tower from east to its standby, west. Version 2 is the push's revert."""
+def test_the_trial_of_a_reverted_move_to_the_standby_is_not_repeated(tmp_path, is_former_hub_down, reverted_count):
+    """Version 1 moves the tower from east to its standby, west. Version 2 reverts that, with count 0 in 0.4.3."""
     create_deployment(tmp_path, FLEET)
     with open_deployment(tmp_path / "fleet.toml") as deployment:
         deployment.rehome_tower("fixed", "west")
-        packages = []
-        for version, fleet in enumerate((deployment.fleet, revert_fleet(FLEET, deployment.fleet, ())), start=1):
-            west_package = build_packages(deployment, fleet, version, {"fixed": {"east", "west"}})[1]
+        packages, reverted = [], revert_fleet(FLEET, deployment.fleet, ())
+        towers = tuple(replace(tower, rehome_count=reverted_count) for tower in reverted.towers)
+        for version, fleet in enumerate((deployment.fleet, replace(reverted, towers=towers)), start=1):
+            trial_ids = {"fixed"} if version == 2 and reverted_count else set()
+            former_hubs = {"fixed": {"east", "west"}}
+            west_package = build_packages(deployment, fleet, version, former_hubs, standby_trial_ids=trial_ids)[1]
             packages.append(next(package for package in west_package.forwarded if "fixed" in package.certificates))
     context = NodeContext("fixed", FLEET, None, EventLog("fixed", lambda _: None), Random(0))
     store = SettingsStore(context, load_credentials(tmp_path / "credentials" / "fixed"), lambda fleet: None)

@@ -202,6 +202,7 @@ class SettingsSync:
         backoff_factor = 1
         while True:
             trial_s = context.fleet.distribution.settings_trial_s  # Settings on trial cannot extend their own trial.
+            rehome_count = self._get_rehome_count()
             if not store.needs_trial():
                 version, start_time = store.get_version(), loop.time()
                 if store.role is Role.HUB:
@@ -212,11 +213,16 @@ class SettingsSync:
                     start_time
                 )
                 backoff_factor = 2 * backoff_factor if store.repeat_trial() and is_suspect else 1
-            is_parent_home = not context.is_parent_standby
+            # Release 0.4.3 reverts a move with a lower count. That may return the tower to a lost hub.
+            needs_home = not context.is_parent_standby and self._get_rehome_count() >= rehome_count
             while store.needs_trial():
-                self._is_home_on_trial = is_parent_home and not store.can_pass_trial_at_standby()
+                self._is_home_on_trial = needs_home and not store.can_pass_trial_at_standby()
                 await self._run_trial(trial_s)
             self._is_home_on_trial = False
+
+    def _get_rehome_count(self) -> int:
+        tower = self._context.fleet.towers_by_id.get(self._context.node_id)
+        return tower.rehome_count if tower else 0
 
     async def _run_trial(self, trial_s: float) -> None:
         """Confirm the settings once a node of each role that this node was in contact with is in contact again."""

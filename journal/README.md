@@ -31,6 +31,7 @@ Each entry has a problem, the options that were tried, and their figures at that
 - [A destroyed hub site lost its acknowledged deltas](destroyed-hub-deltas.md)
 - [A destroyed hub's delta outlived the weights of its lineage](lineage-tips.md)
 - [Canaries download first](download-scheduling.md)
+- [Figures of earlier commits](earlier-figures.md)
 - [One schedule per tower](escalation-schedule.md)
 - [Running etcd on disks that go back in time](etcd-recovery.md)
 - [A fallback model of 1.5 kB for each decision type](fallback-model.md)

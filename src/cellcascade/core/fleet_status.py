@@ -25,6 +25,8 @@ MAX_ON_DEMAND_TOWER_COUNT = 500
 """A larger fleet is summarized in the background, one hub at a time, so that no request waits for all towers."""
 REFRESHED_TOWERS_PER_S = 1000
 """How many unchanged towers a site receives in full and summarizes. A larger fleet has older figures at equal cost."""
+MAX_CHANGED_TOWERS_PER_S = 4500
+"""A report that times out moves its towers to another machine, so without a limit a slow site would get them all."""
 MAX_REFRESH_TIME_SHARE = 0.08
 MAX_CONNECTION_CHANGE = 0.02
 """A hub's summary is renewed on demand if a larger share of its towers has connected or disconnected since."""
@@ -213,7 +215,8 @@ class FleetStatus:
         queries, interval_s = self.list_queries(peer.node_id, report), len(fleet.towers) / REFRESHED_TOWERS_PER_S
         if interval_s <= fleet.telemetry.report_interval_s:
             return ReportResponse(queries)
-        return ReportResponse(queries, round(1000 * interval_s), frozenset(requested_ids))
+        share = MAX_CHANGED_TOWERS_PER_S * fleet.telemetry.report_interval_s / len(fleet.towers)
+        return ReportResponse(queries, round(1000 * interval_s), frozenset(requested_ids), share)
 
     async def _handle_summary_request(self, peer: Peer, request: Empty) -> FleetSummary:
         return await self.get_summary()

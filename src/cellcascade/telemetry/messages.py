@@ -160,6 +160,8 @@ class ReportResponse(PendingQueries, frozen=True, omit_defaults=True):
     """How often the site needs the report of a tower whose state is unchanged. 0 requests every report."""
     requested_ids: frozenset[str] = frozenset()
     """The towers whose next report the site needs in any case."""
+    max_changed_share: Annotated[float, msgspec.Meta(gt=0)] = 1.0
+    """Of a machine's towers, how many others one call may carry in full."""
 
 
 REPORT_TOWER = Method("telemetry.tower.v2", NodeReport, PendingQueries, (Role.TOWER,))

@@ -1,12 +1,16 @@
 """Selects the tower reports that a hub machine sends to one site in full (journal/core-scale.md). No I/O."""
 
+import math
 from collections.abc import Mapping
 
 from cellcascade.telemetry.messages import HubReport, NodeReport, ReportResponse
 
 
 class ReportFilter:
-    """A report is sent if the site has requested it, if the tower's state has changed, or once per refresh interval."""
+    """A report is sent if the site has requested it, if the tower's state has changed, or once per refresh interval.
+
+    Beyond the site's `max_changed_share`, the last two kinds wait for a later call.
+    """
 
     def __init__(self) -> None:
         self._response = ReportResponse()
@@ -17,9 +21,14 @@ class ReportFilter:
     def build_report(self, machine: NodeReport, towers: Mapping[str, NodeReport]) -> HubReport:
         interval_ms, requested_ids = self._response.refresh_interval_ms, self._response.requested_ids
         keys = self._sent_keys = {key: _compute_key(item, interval_ms) for key, item in towers.items() if interval_ms}
-        unchanged_ids = {key for key in keys if keys[key] == self._acknowledged_keys.get(key)} - requested_ids
-        changed = {key: item for key, item in towers.items() if key not in unchanged_ids}
-        return HubReport(machine, changed, sorted(unchanged_ids))
+        omitted_ids = keys.keys() - requested_ids
+        changed_ids = [key for key in keys if key in omitted_ids and keys[key] != self._acknowledged_keys.get(key)]
+        changed_ids.sort(key=lambda key: hash((towers[key].boot_id, towers[key].uptime_ms)))  # So that none starves.
+        count = math.ceil(self._response.max_changed_share * len(towers))
+        omitted_ids.difference_update(changed_ids[:count])
+        for key in changed_ids[count:]:
+            del keys[key]
+        return HubReport(machine, {key: towers[key] for key in towers if key not in omitted_ids}, sorted(omitted_ids))
 
     def handle_response(self, response: ReportResponse) -> None:
         """`response` acknowledges the last result of `build_report`."""

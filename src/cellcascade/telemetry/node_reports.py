@@ -30,6 +30,7 @@ class NodeReports(NodeState, frozen=True, gc=False, kw_only=True):
     uptime_ms: int
     settings_version: int
     fleet_format: int
+    oldest_retained_base: int
     is_parent_standby: bool
     request_count: int
     requests_per_s: float
@@ -84,6 +85,7 @@ def add_report(
         uptime_ms=report.uptime_ms,
         settings_version=report.settings_version,
         fleet_format=report.fleet_format,
+        oldest_retained_base=report.oldest_retained_base,
         is_parent_standby=report.is_parent_standby,
         request_count=request_count,
         requests_per_s=rate,

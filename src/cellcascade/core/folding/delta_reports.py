@@ -64,7 +64,7 @@ class DeltaReports:
         )
         tower = connected.get(delta_id.tower_id)
         is_tower_copy_lost = delta_id.tower_id not in fleet.towers_by_id or (
-            tower is not None and not 0 < tower.newest.oldest_retained_base <= entry.head
+            tower is not None and not 0 < tower.oldest_retained_base <= entry.head
         )
         return DeltaReport("lost" if are_copies_lost and is_tower_copy_lost else "unknown")
 
@@ -77,7 +77,7 @@ class DeltaReports:
 
         def may_retain_delta(tower_id: str) -> bool:
             item = reports.get(tower_id)
-            return not item or item.generation <= max_base or 0 < item.newest.oldest_retained_base <= max_base
+            return not item or item.generation <= max_base or 0 < item.oldest_retained_base <= max_base
 
         if (fleet := self._context.fleet) is not self._moved_towers[0]:
             self._moved_towers = fleet, [tower for tower in fleet.towers if tower.rehome_count]

@@ -111,6 +111,37 @@ def test_change_of_state_arrives_with_the_first_report_that_is_delivered(change)
     run_with_hub(scenario)
 
 
+def test_change_of_all_towers_arrives_in_bounded_calls_and_watched_towers_do_not_wait(monkeypatch):
+    monkeypatch.setattr(fleet_status, "MAX_CHANGED_TOWERS_PER_S", 15)
+
+    async def scenario(hub):
+        def list_changed_ids():
+            return [key for key in hub.changes if hub.status.get_connected_nodes()[key].generation == 2]
+
+        hub.status.watched_ids = {"tower-0-7"}
+        await hub.send_reports(1)
+        hub.changes = {key: {"generation": 2} for key in hub.changes}
+        assert len(await hub.send_reports(1)) == len(list_changed_ids()) == 31
+        assert "tower-0-7" in list_changed_ids()
+        for _ in range(5):
+            assert len(await hub.send_reports(1)) <= 31 and hub.status.count_connected_towers() == TOWER_COUNT
+        assert len(list_changed_ids()) == TOWER_COUNT
+
+    run_with_hub(scenario)
+
+
+def test_towers_of_a_returning_machine_reconnect_and_those_of_another_hub_are_ignored():
+    async def scenario(hub):
+        await asyncio.sleep(30)
+        assert hub.status.count_connected_towers() == 0
+        hub.changes["tower-9-0"] = {}
+        for _ in range(2):
+            await hub.send_reports(1)
+            assert hub.status.count_connected_towers() == TOWER_COUNT
+
+    run_with_hub(scenario)
+
+
 def test_restarted_site_requests_the_towers_that_it_does_not_know():
     async def scenario(hub):
         hub.restart_site()

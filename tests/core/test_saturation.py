@@ -18,7 +18,7 @@ from cellcascade.core.quorum.client import CALL_TIMEOUT_S as QUORUM_CALL_TIMEOUT
 from cellcascade.core.quorum.client import MAX_STARTING_CALL_COUNT, QuorumClient
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.replica import ConflictError, Replica
-from cellcascade.generation.messages import POLL_CORE
+from cellcascade.generation.messages import POLL_CORE, WATCH_CORE
 from cellcascade.generation.operator_messages import GET_STATUS, ROLL_BACK, CoreStatus
 from cellcascade.generation.quorum import Answer, StoreRequest
 from cellcascade.generation.registry_messages import READ_REGISTRY, RegistryStatus
@@ -106,10 +106,11 @@ async def test_site_starts_few_hub_calls_per_iteration_but_more_than_it_accepts_
     assert max(indices) - min(indices) <= CALL_COUNT / 3
 
 
-async def test_poll_does_not_queue_behind_reports(core):
+@pytest.mark.parametrize("method", [REPORT_HUB, WATCH_CORE], ids=lambda method: method.name)
+async def test_polls_queue_neither_behind_other_calls_nor_behind_each_other(core, method):
     server, peer = CoreHttpServer(create_context(core), core.load_credentials("core-a"), Router()), Peer("m", Role.HUB)
-    reports = [asyncio.create_task(server.wait_for_admission(peer, REPORT_HUB.name)) for _ in range(CALL_COUNT)]
-    await asyncio.create_task(server.wait_for_admission(peer, POLL_CORE.name))
+    reports = [asyncio.create_task(server.wait_for_admission(peer, method.name)) for _ in range(CALL_COUNT)]
+    await asyncio.gather(*(server.wait_for_admission(peer, POLL_CORE.name) for _ in range(CALL_COUNT)))
     assert sum(report.done() for report in reports) <= 2 * MAX_HUB_CALLS_PER_ITERATION
     await asyncio.gather(*reports)
 

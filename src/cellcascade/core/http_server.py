@@ -16,8 +16,11 @@ from cellcascade.telemetry.messages import REPORT_HUB
 MAX_HUB_CALLS_PER_ITERATION = 8
 """A heartbeat or an operator's call needs many loop iterations, so these must be short. But an iteration also accepts
 a connection, and a transfer that times out in the queue causes one, so each queue must drain faster than that."""
+MAX_RELEASE_CALLS_PER_ITERATION = 64
+"""These calls are cheap, and a rollback needs two of each hub while an iteration may take 50 ms."""
 QUEUE_NAMES = {
-    **{method.name: "releases" for method in (WATCH_CORE, POLL_CORE, READ_MANIFESTS)},
+    WATCH_CORE.name: "watches",
+    **{method.name: "releases" for method in (POLL_CORE, READ_MANIFESTS)},
     **{method.name: "deferrable" for method in (REPORT_HUB, REPORT_INVENTORY, OFFER_BATCH, SUBMIT_BATCH)},
     READ_BLOB.name: "blobs",
 }
@@ -32,7 +35,8 @@ class CoreHttpServer(HttpServer):
 
     @cached_property
     def _admission_slots(self) -> defaultdict[str | None, asyncio.Semaphore]:
-        return defaultdict(lambda: asyncio.Semaphore(MAX_HUB_CALLS_PER_ITERATION))
+        slots = {"releases": asyncio.Semaphore(MAX_RELEASE_CALLS_PER_ITERATION)}
+        return defaultdict(lambda: asyncio.Semaphore(MAX_HUB_CALLS_PER_ITERATION), slots.items())
 
     async def wait_for_admission(self, peer: Peer, method_name: str) -> None:
         loop = asyncio.get_running_loop()

@@ -229,8 +229,9 @@ async def run_hubs(core: CoreProcesses, hubs: tuple[Hub, ...], content: DeltaCon
 
 
 async def publish_models(core: CoreProcesses, pair: ModelPair) -> None:
-    async with core.run_stub_hubs(), connect_core(core.fleet, core.load_credentials(), START_TIMEOUT_S) as client:
-        await client.publish_models(pair)
+    async with connect_core(core.fleet, core.load_credentials(), START_TIMEOUT_S) as client:
+        number = await client.publish_models(pair)
+    await asyncio.wait_for(wait_for_machines(core, "generation_loaded", number), START_TIMEOUT_S)
 
 
 def read_hub_events(core: CoreProcesses) -> list[dict[str, Any]]:
@@ -419,7 +420,6 @@ def measure_failover(
         core.fleet = fleet  # The towers are added afterwards, because they need no credentials.
         (core.directory / "fleet.toml").write_bytes(msgspec.toml.encode(fleet))
         start_core(core, stack, site_cpu_count, competitor_count)
-        asyncio.run(publish_models(core, pair))
         (core.directory / HUB_LOG_NAME).touch()
         for index in range(process_count):
             process = multiprocessing.get_context("fork").Process(
@@ -428,6 +428,7 @@ def measure_failover(
             process.start()
             psutil.Process(process.pid).nice(10)  # The operator's command does not share a CPU with real hubs.
             stack.callback(process.kill)
+        asyncio.run(publish_models(core, pair))
         return measure_phases(core, phases, published)
 
 
@@ -439,7 +440,7 @@ if __name__ == "__main__":
     parser.add_argument("--process-count", type=int, default=5, help="processes that share the hub machines")
     parser.add_argument("--site-cpu-count", type=int, default=1, help="with several, threads contend for the GIL")
     parser.add_argument("--competitor-count", type=int, default=0, help="busy processes on each site's CPUs")
-    parser.add_argument("--start-s", type=int, default=25, help="the first phase, in which all hubs start with no data")
+    parser.add_argument("--start-s", type=int, default=25, help="the first phase, after the hubs have the models")
     parser.add_argument("--skip-outage", action="store_true", help="omit the phases `outage` and `after`")
     parser.add_argument("--json", action="store_true", help="print one JSON object")
     options = vars(parser.parse_args())

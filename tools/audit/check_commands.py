@@ -261,7 +261,8 @@ def check_logged_decisions(history: History) -> Iterator[str]:
         has_stopped = any(
             start_s < end_s < event["time_s"] + 60 for _, end_s in history.list_faults(tower_id, *STOP_KINDS)
         )
-        if (missing_count := np.sum(is_due & ~is_logged)) and not (event["error"] or has_stopped):
+        has_note = any("the replay changed" not in line for line in event["error"].splitlines())
+        if (missing_count := np.sum(is_due & ~is_logged)) and not (has_note or has_stopped):
             yield f"{describe_command(event)} omits {missing_count} decisions without a note"
 
 

@@ -172,3 +172,6 @@ The cost: a change of the standby, which adding a hub causes too, now delays a t
 
 A lower count had also told a tower that its trial may pass at the standby. The settings now name such towers. That fixed the pushes that exited with 2 while a tower's move to a lost
 hub was open: each push began another trial that only the lost hub could pass. Earlier tests had missed that, because they made the standby the parent before the trial began.
+
+The seeded test lets each trial pass. A tower that reverts its move by itself also lowers its count, and a former hub that had missed the push then accepted its activations.
+An image from the trial took it back. Such a tower now activates nothing, as was already the case at a hub that has the push.

@@ -198,14 +198,14 @@ async def test_an_open_move_to_a_lost_hub_does_not_fail_a_later_push(tmp_path):
 
         selection = asyncio.create_task(select_parent())
         try:
-            await wait_until(lambda: "settings_reverted" in context.conditions, 60)
+            await wait_until(lambda: "settings_reverted" in context.conditions and context.has_reverted_move, 60)
             await fleet.wait_for_reports()
             result = await fleet.push(lambda deployment: deployment.replace_machines(hosts))
         finally:
             selection.cancel()
 
         assert result.disconnected_ids == list(hosts) and context.settings_version >= result.version
-        assert get_placement(fleet, "mobile", "mobile") == ("north", "east")
+        assert get_placement(fleet, "mobile", "mobile") == ("north", "east") and not context.has_reverted_move
 
 
 async def test_a_hub_admits_an_unlisted_tower_only_for_its_settings(tmp_path):

@@ -35,6 +35,8 @@ class NodeContext:
     """The version of the signed settings in `fleet`; 0 while the node runs its own fleet file."""
     has_reverted_settings: bool = False
     """If set, `fleet` has the `settings_version` of the newest settings, but the placements of the confirmed ones."""
+    has_reverted_move: bool = False
+    """Whether a tower has returned to its former hubs, because a move has failed its trial."""
     offered_settings_version: int = 0
     """The version of the signed settings that a hub machine offers to towers, or that a tower has been offered."""
     is_parent_standby: bool = False

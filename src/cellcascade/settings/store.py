@@ -283,6 +283,7 @@ class SettingsStore:
 
     def _select_fleet(self) -> Fleet:
         """Raise InputError only for settings that are not reverted yet."""
+        self._context.has_reverted_move = False
         if not self._is_reverted:
             return self._load_fleet(self._newest)
         fleet = self._file_fleet
@@ -290,6 +291,9 @@ class SettingsStore:
             fleet = self._load_fleet(self._confirmed)
             newest = self._load_fleet(self._newest)
             node_id = self._context.node_id
+            if self.role is Role.TOWER:
+                old_count, new_count = (item.towers_by_id[node_id].rehome_count for item in (fleet, newest))
+                self._context.has_reverted_move = old_count < new_count
             # The newest settings of a moved tower do not list its previous hub.
             if self.role is not Role.TOWER or fleet.get_hub(node_id).id == newest.get_hub(node_id).id:
                 fleet = revert_fleet(fleet, newest, self._list_replaced_ids(fleet))

@@ -250,6 +250,26 @@ def test_record_of_a_standby_gives_no_bound_once_that_hub_is_the_home_hub(tmp_pa
     run_on_moving_fleet(move_starting_tower, tmp_path)
 
 
+def test_tower_whose_move_has_failed_its_trial_activates_nothing_at_an_outdated_hub(tmp_path):
+    async def restore_image(fleet):
+        cluster, initial = fleet.cluster, fleet.tower.context.fleet
+        fleet.frozen_ids.update(MACHINE_IDS)
+        fleet.core.reported_versions.update(dict.fromkeys(MACHINE_IDS), **{TOWER_ID: 0})
+        fleet.start_move("third", False)
+        await fleet.pushing
+        await asyncio.sleep(5)
+        cluster.partition_nodes([TOWER_ID], (*THIRD_IDS, *NEW_MACHINE_IDS))
+        fleet.set_fleet(TOWER_ID, initial)
+        fleet.tower.context.has_reverted_move = True
+        cluster.core.publish_learned()
+        await asyncio.sleep(20)
+        cluster.heal_partitions()
+        fleet.restore_tower(fleet.tower_images[1])
+        await asyncio.sleep(20)
+
+    run_on_moving_fleet(restore_image, tmp_path)
+
+
 def test_former_standby_that_missed_both_changes_gives_no_bound(tmp_path):
     async def restore_image(fleet):
         cluster = fleet.cluster

@@ -62,6 +62,8 @@ class ActivationRecorder:
 
     async def record_activation(self, number: int) -> None:
         """Raise CallError unless enough machines of one hub have stored `number`."""
+        if self._context.has_reverted_move:  # Only an outdated hub would accept it, and the new one would not know.
+            raise RetryLaterError("the tower's move has failed its trial; connect its new hub, or push again")
         if not await self.scope.run_operation(self._write_records(number)):
             raise UnreachableError(f"the parent hub changed before it had recorded generation {number}")
 

@@ -47,8 +47,6 @@ OPERATOR_UNITS = {
 
 KeyT = TypeVar("KeyT")
 
-_parse_certificate_time = functools.lru_cache(maxsize=1024)(ssl.cert_time_to_seconds)
-
 
 def format_server_name(node_id: str) -> str:
     """Return the DNS name in the certificate of `node_id`. TLS verifies this name, whatever address is dialed."""
@@ -276,7 +274,12 @@ class PeerCertificate:
     @classmethod
     def parse_fields(cls, fields: dict[str, Any]) -> "PeerCertificate":
         """Parse the result of `SSLObject.getpeercert`."""
-        subject, issuer = (dict(pair for name in fields[key] for pair in name) for key in ("subject", "issuer"))
+        return cls._parse_values(fields["serialNumber"], fields["notAfter"], fields["subject"], fields["issuer"])
+
+    @classmethod
+    @functools.lru_cache(4096)  # Each call of a connection is checked again.
+    def _parse_values(cls, serial: str, not_after: str, *names: tuple[Any, ...]) -> "PeerCertificate":
+        subject, issuer = (dict(pair for part in name for pair in part) for name in names)
         try:
             holder_id, unit = subject["commonName"], subject["organizationalUnitName"]
             operator_role = OPERATOR_UNITS.get(unit)
@@ -285,8 +288,8 @@ class PeerCertificate:
             raise RejectedError(f"certificate subject {subject} names no node ID and role") from error
         return cls(
             peer,
-            f"{int(fields['serialNumber'], 16):x}",
-            _parse_certificate_time(fields["notAfter"]),
+            f"{int(serial, 16):x}",
+            ssl.cert_time_to_seconds(not_after),
             issuer.get("commonName", ""),
             format_group_serial(peer.node_id, int(subject.get("generationQualifier", 0))),
         )

@@ -76,6 +76,19 @@ inventory whose answer carries the horizon. The hub asked the core before it ref
 A ledger's silence proves nothing below its horizon. The same lookup now returns the hub's own horizon, and the answer below it is `expired`. Waiting for the first
 inventory instead would leave a gap for a hub with old images, and would delay refusals that need no core.
 
+## A rebuilt hub accepted a delta that it had refused
+
+In seed 3241, a hub refused a delta as `replaced`, and was destroyed. A power loss undid the tower's deletion of the file. The import had meanwhile been rolled back,
+so the rebuilt hub found the base admissible, and the core folded a refused delta.
+
+| Option | Outcome |
+| --- | --- |
+| The tower syncs the deletion | Not built. It does not cover a tower with an old disk |
+| The core stores refusals | Not built. This hub was cut off from the core |
+| **An offer that may be a repetition is judged by every head since its base** | Chosen. Manifests do not tell whether an import passed its canary, so a rejected one also refuses such an offer |
+
+A refusal as `outlier` depends on the hub's own history, and remains final only while the hub or the tower keeps its disk.
+
 ## What the checker excuses
 
 | Case | Now | Reason |

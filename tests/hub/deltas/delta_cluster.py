@@ -58,6 +58,7 @@ class StubView:
         self.jumps = ()
         self.unlisted_jumps = ()
         self.missing_manifests = set()
+        self.manifest_changes = {}
         self.is_head_canary = False
 
     def is_caught_up(self):
@@ -104,9 +105,10 @@ class StubView:
         height = number - sum(
             first - last - 1 for last, first in (*self.jumps, *self.unlisted_jumps) if first <= number
         )
-        return SimpleNamespace(
-            number=number, lineage=max(other for other in self.imports if other <= number), height=height
-        )
+        lineage = max(other for other in self.imports if other <= number)
+        kind = "import" if number == lineage else "learned"
+        fields = {"number": number, "lineage": lineage, "height": height, "kind": kind, "restores": None}
+        return SimpleNamespace(**fields | self.manifest_changes.get(number, {}))
 
     def build_graph(self):
         numbers = (number for number in range(1, self.head + 1) if self._is_committed(number))

@@ -5,7 +5,8 @@ import pytest
 
 from cellcascade.delta.records import Refusal, RefusalReason
 from cellcascade.delta.sample import Sample, SampleOrigin, decode_sample, encode_sample
-from cellcascade.link.rpc import RejectedError, RetryLaterError
+from cellcascade.delta.upload import LIST_INCARNATIONS
+from cellcascade.link.rpc import Empty, RejectedError, RetryLaterError
 from cellcascade.link.upload import UploadChunk, UploadProgress
 from cellcascade.storage.blob_ref import compute_blob_ref
 from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, build_content, run_on_cluster
@@ -85,6 +86,26 @@ async def test_machine_that_has_not_learned_the_head_admits_nothing(cluster):
     cluster.set_head(0)
     with pytest.raises(RetryLaterError, match="has not learned"):
         await cluster.send_header("a", build_chunk(1))
+
+
+@pytest.mark.parametrize(
+    ("changes", "reason"),
+    [
+        ({"kind": "import", "lineage": 9}, RefusalReason.REPLACED),
+        ({"kind": "rollback", "restores": 7}, RefusalReason.ROLLED_BACK),
+        ({"kind": "rollback", "restores": 8}, None),
+        ({"kind": "learned", "lineage": 2}, None),
+    ],
+)
+@run_on_cluster
+async def test_repeated_offer_is_refused_although_a_rollback_has_undone_the_cause(cluster, changes, reason):
+    """Generation 9 has `changes`, and the head restores generation 8. The hub has no verdict on either delta."""
+    cluster.views["a"].manifest_changes = {9: changes, 10: {"kind": "rollback", "restores": 8}}
+    assert (await cluster.send_header("a", build_chunk(8))).result is reason
+
+    incarnations = (await cluster.nodes["t0"].call_method("a", LIST_INCARNATIONS, Empty())).incarnations
+    first_offer = UploadChunk(msgspec.structs.replace(build_chunk(8, sequence=1).header, incarnations=incarnations))
+    assert await cluster.send_chunk("a", first_offer) == ADMITTED
 
 
 @run_on_cluster

@@ -91,6 +91,21 @@ def find_refusal_reason(base_generation: int, head: int, view: GenerationView, p
     return None
 
 
+def find_undone_reason(base_generation: int, view: GenerationView) -> RefusalReason | None:
+    """Return why an earlier head may have refused a delta that a later rollback has made admissible again.
+
+    A refusal is final even if the hub loses its verdicts, so a repeated offer is judged by every head since its base.
+    """
+    admissible = list_admissible_bases(view.get_head(), view.get_jumps())
+    later = [item for item in map(view.get_manifest, admissible) if item and item.number > base_generation]
+    base = view.get_manifest(base_generation)
+    assert base, "find_refusal_reason admitted a delta without its base manifest"
+    if any(item.restores and item.restores < base_generation for item in later):
+        return RefusalReason.ROLLED_BACK
+    served = (item for item in later if item.kind != "learned" and item.number <= view.get_released())
+    return RefusalReason.REPLACED if any(item.lineage != base.lineage for item in served) else None
+
+
 def check_payload(upload: Upload, data: bytes) -> None:
     """Raise RejectedError if `data` is not the payload that the header names, and InputError if it is invalid."""
     header = upload.header
@@ -294,6 +309,8 @@ class DeltaAdmission:
         reason = find_refusal_reason(header.base_generation, head, self._view, fleet.release.generation_period_s)
         if not reason and self._is_from_lost_fleet(header, header.base_generation):
             reason = RefusalReason.REPLACED
+        if not (reason or self._replica.has_seen_all_offers(header)):
+            reason = find_undone_reason(header.base_generation, self._view)
         if reason or header.payload.size_bytes > fleet.deltas.max_delta_bytes:
             await self._vote_to_refuse(header, reason or RefusalReason.INVALID)
             return None

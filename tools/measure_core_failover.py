@@ -215,7 +215,7 @@ async def poll_settings(machine: Machine) -> None:
 
 async def run_hubs(core: CoreProcesses, hubs: tuple[Hub, ...], content: DeltaContent) -> None:
     asyncio.get_running_loop().set_default_executor(InlineExecutor())
-    gc.set_threshold(100_000)  # Frequent collections over the state of 60 machines would saturate this process.
+    gc.set_threshold(100_000, 10, 1000)  # Collections over the state of 60 machines would stall this process.
     async with asyncio.TaskGroup() as tasks:
         for hub in hubs:
             routers = {machine.id: Router() for machine in hub.machines}
@@ -421,12 +421,18 @@ def measure_failover(
         (core.directory / "fleet.toml").write_bytes(msgspec.toml.encode(fleet))
         start_core(core, stack, site_cpu_count, competitor_count)
         (core.directory / HUB_LOG_NAME).touch()
+        gc.freeze()  # A full collection in a child would copy the inherited heap, and stall its hubs for seconds.
+        cpus = sorted(os.sched_getaffinity(0))
         for index in range(process_count):
             process = multiprocessing.get_context("fork").Process(
                 target=lambda hubs: uvloop.run(run_hubs(core, hubs, content)), args=[fleet.hubs[index::process_count]]
             )
             process.start()
-            psutil.Process(process.pid).nice(10)  # The operator's command does not share a CPU with real hubs.
+            if process_count < len(cpus):
+                psutil.Process(process.pid).cpu_affinity([cpus[index]])
+                os.sched_setaffinity(0, cpus[process_count:])
+            else:
+                psutil.Process(process.pid).nice(10)  # The operator's command does not share a CPU with real hubs.
             stack.callback(process.kill)
         asyncio.run(publish_models(core, pair))
         return measure_phases(core, phases, published)

@@ -70,4 +70,5 @@ refused connection printed the address of a Python object.
 | A hub machine refers up to 32 restored towers at a time | They have no share of its access budget |
 | Pushes of release 0.3.0 or earlier recorded only each node's current certificate | `pull` cannot list the older ones, and the group serial covers them |
 
-In the three runs of `tools/measure_moves.py`, `apply` without `--push` took 4.0 to 4.6 s, and with it the last tower had confirmed its new hub after 18 to 20 s.
+In three runs of `tools/measure_moves.py` on a shared Xeon, before a move needed the hubs' quorum, `apply` without `--push` took 4.0 to 4.6 s. With it, the last tower had
+confirmed its new hub after 18 to 20 s, and the command exited after 22 to 24 s. On an EPYC with that quorum, those two are 16 to 21 s and 20 to 29 s.

@@ -30,8 +30,8 @@ class UncertainRow(msgspec.Struct, eq=False, gc=False):
     """The tower's answer, until the hub's replaces it."""
     confidence: float
     action: int
-    on_delivered: Callable[["UncertainRow", bytes], None] = lambda row, record: None
-    """Receives the final record."""
+    on_delivered: Callable[[list["UncertainRow"], bytes], None] = lambda rows, records: None
+    """Receives rows of one sink and one model, and their final records. All rows of a tower have the same function."""
     model_probabilities: Sequence[float] = ()
     """Once the hub has answered, the tower model's probabilities followed by the hub model's."""
     is_delivered: bool = False
@@ -43,7 +43,7 @@ def deliver_decisions(
     rows: Sequence[UncertainRow], source: int, reason: int, flags: int, metrics: defaultdict[str, float]
 ) -> None:
     """Send the current answer of each of `rows` as its final record."""
-    records: dict[tuple[DecisionSink, int], list[bytes]] = {}
+    groups: dict[tuple[DecisionSink, ServedModel], tuple[list[UncertainRow], list[bytes]]] = {}
     sink = model = None
     for row in rows:
         assert not row.is_delivered, f"request {row.request_id} has two decisions"
@@ -51,10 +51,11 @@ def deliver_decisions(
         if row.sink is not sink or row.model is not model:
             sink, model = row.sink, row.model
             generation, class_counts, width = model.generation, model.class_counts, model.gate.class_count
-            pack, parts = get_decision_struct(width).pack, records.setdefault((sink, width), [])
+            pack, (group, parts) = get_decision_struct(width).pack, groups.setdefault((sink, model), ([], []))
         values, action, count = row.probabilities, row.action, class_counts[row.decision_type]
         metrics[ACTION_KEYS[row.decision_type][action]] += 1
         parts.append(pack(row.request_id, generation, row.confidence, 0, source, reason, action, count, flags, *values))
-        row.on_delivered(row, parts[-1])
-    for (sink, width), parts in records.items():
-        sink(width, b"".join(parts))
+        group.append(row)
+    for (sink, model), (group, parts) in groups.items():
+        group[0].on_delivered(group, records := b"".join(parts))  # First, because the sink may relabel a record.
+        sink(model.gate.class_count, records)

@@ -19,6 +19,7 @@ from cellcascade.model.spec import DecisionType, Floats, Gate, Head
 
 _SLICE_ROWS = 128  # The lists of many rows would make the garbage collector slow.
 _MIN_COST = 1e-30
+_MAX_ROUNDING_ERROR = 1e-6  # Of a confidence in float32.
 
 ACTION_RAMP_MARGIN = 0.25
 """An action's score counts fully from this margin, and not at all at a tie, where rounding decides the action."""
@@ -122,14 +123,18 @@ class ConfidenceGate:
                     confidence = 1.0 - (1.0 - confidence) * exp(score)
             if not has_served_costs:
                 action = self.choose_action(probabilities, decision_type)
-            is_low = confidence < threshold and array("f", (confidence,))[0] < threshold
+            is_low = confidence < threshold
+            if is_low and confidence > threshold - _MAX_ROUNDING_ERROR:
+                is_low = array("f", (confidence,))[0] < threshold
             answers.append((probabilities, confidence, action, is_low))
         return answers
 
     def blend_row(self, tower: Sequence[float], hub: Sequence[float], decision_type: int) -> list[float]:
         """Return the probabilities of an escalated decision, from those of both models."""
-        hub_weight = self._hub_weights[decision_type]
-        return [hub_weight * remote + (1 - hub_weight) * local for local, remote in zip(tower, hub, strict=True)]
+        hub_weight, blended = self._hub_weights[decision_type], []
+        for index, local in enumerate(tower):  # A comprehension with a strict `zip` takes twice as long.
+            blended.append(hub_weight * hub[index] + (1 - hub_weight) * local)
+        return blended
 
     def choose_action(self, probabilities: Sequence[float], decision_type: int) -> int:
         """Return the action of least expected cost. Without action costs, that is the most probable class."""

@@ -146,6 +146,7 @@ class Decider:
         generation, class_counts, width = model.generation, model.class_counts, model.gate.class_count
         pack, records, metrics = get_decision_struct(width).pack, [], self._metrics
         failing_types = self.health.suspect_types if model is self.active else ()
+        read_s, on_delivered = arrival_ns / 1e9, self._history.add_final_records
         late_ns = self._get_time_ns() - LOCAL_DEADLINE_NS + LOCAL_MARGIN_NS
         for (request_id, issued_ns, decision_type, features), answer in zip(requests, answers, strict=True):
             values, confidence, action, is_low = answer
@@ -154,9 +155,22 @@ class Decider:
                 self._on_missing_issue_time()
             if is_low:
                 source, reason, flags = _PROVISIONAL_LABEL
-                times_s = issued_ns / 1e9, arrival_ns / 1e9, issued_ns / 1e9 + ROW_LIFETIME_S
-                fields = request_id, decision_type, features, *times_s, values, confidence, action
-                uncertain_rows.append(UncertainRow(sink, model, *fields, self._history.add_final_record))
+                issued_s = issued_ns / 1e9
+                row = UncertainRow(
+                    sink,
+                    model,
+                    request_id,
+                    decision_type,
+                    features,
+                    issued_s,
+                    read_s,
+                    issued_s + ROW_LIFETIME_S,
+                    values,
+                    confidence,
+                    action,
+                    on_delivered,
+                )
+                uncertain_rows.append(row)
             elif math.isnan(confidence):
                 self.reject_requests(sink, [request_id], ErrorCode.NON_FINITE)
                 if model is self.active and np.abs(np.frombuffer(features, np.float32)).max() <= MAX_FEATURE_MAGNITUDE:

@@ -3,9 +3,10 @@
 import asyncio
 import math
 import struct
-from array import array
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain, groupby, starmap
+from operator import attrgetter, itemgetter
 
 import msgspec
 import numpy as np
@@ -25,6 +26,7 @@ _PEAK_MARGIN = 2
 _MAX_NEW_BYTES, _MAX_NEW_BATCHES = 1 << 16, 32
 """Limit what one pass copies, and so the time for which it occupies the event loop."""
 _pack_time = struct.Struct("<q").pack
+_get_decision_type, _get_features = attrgetter("decision_type"), attrgetter("features")
 
 
 class Block(msgspec.Struct, dict=True, eq=False):
@@ -50,6 +52,17 @@ class Block(msgspec.Struct, dict=True, eq=False):
         self._row_indices: dict[int, int] = {}
         self._indexed_count = 0
 
+    def add_rows(
+        self, records: Sequence[bytes], decision_types: bytes, features: Iterable[bytes], times_s: Sequence[float]
+    ) -> None:
+        """Each item of `records` holds the rows of one item of `times_s`."""
+        record_bytes = get_decision_dtype(self.width).itemsize
+        self.records += b"".join(records)
+        self.decision_types += decision_types
+        self.features += b"".join(features)
+        for part, time_s in zip(records, times_s, strict=True):
+            self.times_ms += _pack_time(int(1000 * time_s)) * (len(part) // record_bytes)
+
     def get_records(self) -> Records:
         """Return a view. Nothing can be appended to the block while it exists."""
         return np.frombuffer(self.records, get_decision_dtype(self.width))
@@ -72,7 +85,7 @@ class DecisionHistory:
         self._context = context
         self._new_answers: list[tuple[ServedModel, bytes, bytes, bytes, float]] = []
         self._new_bytes = 0
-        self._new_final_records: list[tuple[UncertainRow, bytes, float]] = []
+        self._new_final_records: list[tuple[ServedModel, bytes, list[UncertainRow], float]] = []
         self._blocks = deque[Block]()
         self._open_blocks: dict[tuple[ServedModel, bool], Block] = {}
         self._is_running = False
@@ -85,29 +98,27 @@ class DecisionHistory:
             if self._new_bytes > _MAX_NEW_BYTES or len(self._new_answers) > _MAX_NEW_BATCHES:
                 self.list_blocks()
 
-    def add_final_record(self, row: UncertainRow, record: bytes) -> None:
+    def add_final_records(self, rows: list[UncertainRow], records: bytes) -> None:
+        """`rows` have one model."""
         if self._is_running:
-            self._new_final_records.append((row, record, self._context.get_unix_time_s()))
+            self._new_final_records.append((rows[0].model, records, rows, self._context.get_unix_time_s()))
 
     def list_blocks(self) -> deque[Block]:
         """Return all blocks, oldest first.
 
         New rows are copied here, because a copy after each model call has cold CPU caches (journal/decision-log.md).
         """
-        for model, records, decision_types, features, time_s in self._new_answers:
+        for model, answers in groupby(self._new_answers, itemgetter(0)):
+            _, records, decision_types, features, times_s = zip(*answers, strict=True)
             block = self._get_open_block(model, is_final=False)
-            block.records += records
-            block.decision_types += decision_types
-            block.features += features
-            block.times_ms += _pack_time(int(1000 * time_s)) * len(decision_types)
-        for row, record, time_s in self._new_final_records:
-            block = self._get_open_block(row.model, is_final=True)
-            block.records += record
-            block.decision_types.append(row.decision_type)
-            block.features += row.features
-            block.times_ms += _pack_time(int(1000 * time_s))
-            values = row.model_probabilities or (*row.probabilities, *[math.nan] * block.width)
-            block.model_probabilities += array("f", values)
+            block.add_rows(records, b"".join(decision_types), features, times_s)
+        for model, deliveries in groupby(self._new_final_records, itemgetter(0)):
+            _, records, row_lists, times_s = zip(*deliveries, strict=True)
+            block, rows = self._get_open_block(model, is_final=True), list(chain(*row_lists))
+            block.add_rows(records, bytes(map(_get_decision_type, rows)), map(_get_features, rows), times_s)
+            missing_values = [math.nan] * block.width
+            values = [row.model_probabilities or (*row.probabilities, *missing_values) for row in rows]
+            block.model_probabilities += b"".join(starmap(struct.Struct(f"<{2 * block.width}f").pack, values))
         self._new_bytes = 0
         self._new_answers.clear()
         self._new_final_records.clear()

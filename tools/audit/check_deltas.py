@@ -57,8 +57,20 @@ def list_tips(history: History) -> list[int]:
     return [number for ids, number in newest.items() if not any(ids < other for other in newest)]
 
 
+def list_destroyed_ids(history: History) -> set[str]:
+    """Return the deltas whose tower, and every hub machine that ever stored them, got an earlier image at once."""
+    copies = history.group_events("copy_observed", "delta_id")
+    return {
+        delta_id
+        for event in history.events["towers_restored"]
+        for delta_id, items in copies.items()
+        if all(item["node"] in event["machine_ids"] for item in items)
+        and all(event["image_ns"] < item["monotonic_ns"] < event["monotonic_ns"] for item in items)
+    }
+
+
 def classify_deltas(history: History) -> dict[str, str]:
-    """Return the final state of each acknowledged or folded delta: `restorable`, `expired` or `lost`.
+    """Return the final state of each acknowledged or folded delta: `restorable`, `expired`, `destroyed` or `lost`.
 
     A delta has expired only if the core exports `release.retained_branches` unserved branches newer than its own.
     """
@@ -72,16 +84,20 @@ def classify_deltas(history: History) -> dict[str, str]:
     limit = history.fleet.get("release", {}).get("retained_branches", DEFAULT_RETAINED_BRANCHES)
     unexpired_ids = set().union(*(ids for ids in tips if sum(number > newest[ids] for number in retained) < limit))
     states = dict.fromkeys(history.group_events("delta_acknowledged", "delta_id"), "lost")
+    states |= dict.fromkeys(states.keys() & list_destroyed_ids(history), "destroyed")
     states |= dict.fromkeys(set().union(*tips), "expired") | dict.fromkeys(unexpired_ids, "lost")
     return states | dict.fromkeys(restorable_ids, "restorable")
 
 
 def check_receipts(history: History) -> Iterator[str]:
-    """One generation folds each delta, and the core can export weights with it at the end. No fault is exempt."""
+    """One generation folds each delta, and the core can export weights with it at the end.
+
+    The only exemption is an unfolded delta of which the driver has destroyed every copy.
+    """
     folds, counts = list_folds(history), count_deltas_in_weights(history)
     groups = defaultdict(list)
     for delta_id, state in sorted(classify_deltas(history).items()):
-        if len(folds[delta_id]) != 1 or state != "restorable":
+        if state != "destroyed" and (len(folds[delta_id]) != 1 or state != "restorable"):
             groups[state, tuple(folds[delta_id])].append(delta_id)
     for (state, numbers), ids in groups.items():
         yield f"{len(ids)} {state} deltas, such as {ids[0]}, are folded into the generations {list(numbers)}"

@@ -226,6 +226,7 @@ def lose_towers(driver: Driver) -> None:
 def restore_towers_offline(driver: Driver) -> None:
     """Restore all towers after a rollback, perhaps through a standby and after moves, while they reach few nodes."""
     random, hub_id = driver.random, driver.random.choice(driver.hub_ids)
+    image_ns = time.monotonic_ns()
     save_images(driver)
     run_random_steps(driver, {apply_inventory: 1, move_towers: 1}, random.randrange(2))
     with degrade_fleet(driver):
@@ -240,6 +241,7 @@ def restore_towers_offline(driver: Driver) -> None:
         )
         driver.print_progress(kind, driver.core_ids, "image", restored_ids)
         driver.damage_nodes(restored_ids, "image")
+        driver.record_event("towers_restored", machine_ids=restored_ids, image_ns=image_ns)
         driver.start_nodes(restored_ids + driver.tower_ids)
         other_ids = driver.list_machine_ids(random.choice(driver.hub_ids))
         with driver.partition_nodes(other_ids, driver.list_node_ids()):

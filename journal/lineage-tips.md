@@ -44,8 +44,8 @@ They were reasoned, not measured.
 - Seed 200003 with `--rollouts`, at `d08b71f2`, folded a delta twice. Its tip had left for the archive, so only the core's ledger listed it. The core lost its disk while a hub held
   the delta again. This was possible before, and the additional tips made it likely at a limit of one branch. The leader now marks a leaving tip in its archive, and
   the read-back ends by merging the marked tips' ledgers from both sites. If the archive is lost too, so is the first fold. Storing that ledger on the hubs would need no archive,
-  but a new field of the release, and a download and a retention rule on every hub. The read-back waits for an unreadable archive only at the branch limit, so it can
-  miss one if the limit was raised since.
+  but a new field of the release, and a download and a retention rule on every hub. The read-back first waited for an unreadable archive only at the branch limit, and so missed one
+  if the limit had been raised since. The commit that removes a tip now sets `Release.has_archived_tips`, which decides that wait. Tips that 0.4.3 archived have no mark.
 
 ## Cost
 

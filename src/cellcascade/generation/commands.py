@@ -105,6 +105,7 @@ def merge_commands(own: Release, others: Sequence[Release]) -> Release:
         pinned=tuple(filter(is_pinned, sorted({number for release, _ in releases for number in release.pinned}))),
         revocations_version=max(release.revocations_version for release, _ in releases),
         moves_version=max(release.moves_version for release, _ in releases),
+        has_archived_tips=any(release.has_archived_tips for release, _ in releases),
     )
     return _replace_sequences(merged, {subject: select_newest(subject)[0] for subject in subjects})
 

@@ -170,6 +170,8 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """Of the newest import, if an operator chose its towers. Release 0.4.3 ignores it, and so runs `released`."""
     moves_version: int = 0
     """The newest settings version in which a hub may have passed a tower a move. Only the core reads it."""
+    has_archived_tips: bool = False
+    """Whether a branch tip has ever left the core for an archive, whose ledgers a recovery must then read."""
 
     def get_rollout(self, generation: int | None) -> Rollout | None:
         return self.rollout if self.rollout and self.rollout.generation == generation else None

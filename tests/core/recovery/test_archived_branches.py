@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
@@ -101,9 +102,9 @@ async def test_generation_without_an_audit_blob_outlasts_an_archive_outage(core,
     assert await count_folds(core, delta, pair) == 1
 
 
-@pytest.mark.parametrize("is_archive_unreadable", [False, True])
+@pytest.mark.parametrize(("is_archive_unreadable", "later_limit"), [(False, 1), (True, 1), (True, 32)])
 @run_on_core(run_simulated_hub, retained_generations=2, retained_branches=1)
-async def test_delta_of_an_archived_tip_is_not_folded_again_after_a_core_loss(core, is_archive_unreadable):
+async def test_delta_of_an_archived_tip_is_not_folded_again_after_a_core_loss(core, is_archive_unreadable, later_limit):
     delta, _, number = await fold_into_new_lineage(core, 1)
     for sequence in (2, 3, 4):
         await fold_into_new_lineage(core, sequence)
@@ -113,6 +114,8 @@ async def test_delta_of_an_archived_tip_is_not_folded_again_after_a_core_loss(co
     await asyncio.sleep(30)
 
     archive.is_unreadable = is_archive_unreadable
+    fleet = core.network.fleet
+    core.network.fleet = replace(fleet, release=replace(fleet.release, retained_branches=later_limit))
     count = len(core.list_events("read_back_finished"))
     restore_disks(core)
     await asyncio.sleep(60)

@@ -99,10 +99,9 @@ class InventoryService:
             await self._replica.commit_state(base, replace(state, unread_hub_ids=unread_ids))
 
     async def _finish_read_back(self, base: Snapshot, read_back: ReadBack) -> None:
-        """Tips leave only at the branch limit. Below it, an archive that cannot be read holds no deltas back."""
-        is_at_limit = len(read_back.tips) >= self._context.fleet.release.retained_branches
+        """Until a tip has left the core, an archive that cannot be read holds no deltas back."""
         try:
-            archived = await self._archived_ledgers.read_ledger(base, is_at_limit)
+            archived = await self._archived_ledgers.read_ledger(base, base.state.release.has_archived_tips)
         except RetryLaterError as error:
             explanation = f"{error}; hubs hold the deltas from before generation {read_back.end_number}"
             self._context.set_condition(UNREAD_CONDITION_NAME, explanation)

@@ -18,7 +18,14 @@ from cellcascade.generation.recovery_record import RecoveryRecord
 
 RETURNED_CAUSE = "returned by a hub or a backup"
 """Marks a record that the core has made up for a generation whose own record is lost."""
-COMMAND_FIELDS = ("pinned", "recovery", "revocations_version", "moves_version", "validation_schema")
+COMMAND_FIELDS = (
+    "pinned",
+    "recovery",
+    "revocations_version",
+    "moves_version",
+    "has_archived_tips",
+    "validation_schema",
+)
 
 
 def expand_release(release: Release) -> CoreState:

@@ -132,7 +132,7 @@ async def _remove_tip(context: NodeContext, replica: Replica, base: Snapshot) ->
     if not (is_archived or context.fleet.release.expire_branches):
         return False
     base = base.replace_branch_tips([tip for tip in base.state.branch_tips if tip != number])
-    state = base.state.update_release()
+    state = base.state.update_release(has_archived_tips=is_archived or base.state.release.has_archived_tips)
     if is_archived:  # Logged first, because the process may end just after the commit.
         context.log.emit_event("branch_archived", generation=number)
     else:

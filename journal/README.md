@@ -87,6 +87,7 @@ Each entry has a problem, the options that were tried, and their figures at that
 - [`train` gives the same model for the same information](raw-columns.md)
 - [Comparing generations by realized cost](realized-cost.md)
 - [The reconnection flood](reconnection-flood.md)
+- [Four suspected regressions since 0.4.3](regressions-since-0.4.3.md)
 - [Misses around releases](release-bursts.md)
 - [From release to the last tower](release-propagation.md)
 - [Release trials](release-trials.md)

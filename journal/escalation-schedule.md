@@ -115,6 +115,9 @@ On daemons, the towers of `avalanche_on_lossy_links` used 10.6 cores without thi
 With the full tick for those reads and the other changes to the tower, they use 7.4, against 10.1 at `da5a41b`. The target of 5.5 is missed. It is what the towers used without any copy. A tower now takes one step and sends about one
 datagram in each 7 ms tick, which the local deadline limits, so what is left is the cost of a step. The price is the local p99.9, which rose from 6.5 to 9.7 ms in this scenario.
 
+**The floor.** Sixty towers take at most 8,600 steps a second. The target allows 640 µs for each, and they take 860, including learning. A [bare loop](tower-latency.md#cpu-with-the-small-model) that only polls, runs the model and the gate, and exchanges
+encrypted datagrams takes 300 to 450 µs, which would be 2.6 to 3.9 cores. The rest is routing, copies, the budget and the log, with a flat profile. Cutting it by half needs compiled code.
+
 ### Against bursts
 
 With bursts of 5 ms for 0.5% of the time, a row misses with probability 0.01 x exp(-span / 5 ms). The last copy's answer arrived 4 to 7.5 ms before its deadline.
@@ -151,7 +154,16 @@ The loss monitor was suspected, but it classified every such link correctly. The
 | 0.65; 2.5 | 347 |
 
 A burst costs several rows, so each figure varies by about 10%. Under load, two copies that are close together do much worse than the score predicts, and the cause was not found.
-The last two rows are the next thing to try on the whole scenario. They have not been through the tests, and a quarter fewer misses would still give only 99.986%.
+A quarter fewer misses would still give only 99.986%, against the 99.996% that the bursts allow.
+
+The last row then ran on 12 microwave towers with the same bursts and a download, for 40 s at 5% escalation and 50 s at 40%. Misses of about 158,000 rows, for seeds 1 to 6:
+
+| Schedule | Misses | Sum | Tower cores |
+| --- | --- | --- | --- |
+| 0.8; 1.5 (shipped) | 114, 150, 224, 186, 454, 376 | 1,504 | 1.68 to 1.75 |
+| 0.65; 2.5 | 121, 105, 208, 230, 147, 350 | 1,161 | 1.67 to 1.76 |
+
+That is 23% fewer, but 3% without seed 5, and two seeds are worse. It was not adopted: the gain is uncertain, and it has not been through the tests or the whole scenario.
 
 **The wait for a batch** is 0.8 ms at a typical tower and 2.6 ms at a busy one, including the tower's model. The 3.5 ms of the [profile](time-profile.md) also contain the time for which an early answer stays unread, which costs no slack.
 

@@ -89,7 +89,7 @@ With 0.25 core, the worker's thread got 23% of a CPU, and I/O and the fixed cost
 a quarter of the model's rate is 2,500. The quota also stops calls at random, so their margin grows to 120%, and they are short.
 The first second is no better than before, because the cost estimate needs eight calls to grow fourfold.
 
-Two results are worse than 0.4.3, and their causes are not known:
+Two results were worse than 0.4.3. [Alternating runs](regressions-since-0.4.3.md) later confirmed only the second:
 
 - `memory_bound_overload` had 95.5% on time after the overload. In virtual time, the old and the new control both have 99.6 to 99.9% in that phase, also if full calls end as soon as the limit restricts no tower.
   A second pair of runs had stalls of over 1 s, and shows nothing.

@@ -89,6 +89,10 @@ Replaying the requests' original spacing was considered, but its timers fire tog
 The other misses of `dense_models` are hub queues around a release. The loading thread was suspected, but calls took 6.5 ms with and without
 a load, and `SCHED_IDLE` only made the load 2.3 times as long. That is one run each, with 10% and 0.6% steal time.
 
+**The floor of `dense_models`** is far above its target of 99.95%. Its link loses 0.2% of the exchanges and has time for a retry, which allows 99.9996%. Its 3,900 escalations/s are 12 to 18% of what the four
+remaining workers [compute in LiteRT](litert.md#what-each-change-gains). So the misses come from stalls and bursts, and the scenario needs its 32 cores. On 16 CPUs of a busy Xeon, it had 86.0% on time, and tower stalls caused 69% of the misses.
+That run also had 4,621 shed rows without a decision. The lab had rounded its first pair after the distillation, so the core dropped the fallback models as those of another teacher.
+
 On daemons, `dense_models` had 687 and 258 misses from link delay before the limit (99.45 and 99.77% on time, and 99.80% in a third run), and 0 to 3 in four runs with it and under 1%
 steal time. Its hub queues vary more than that gain, from 80 to 1,038 misses. Two alternating pairs with and without the priority for quiet towers were inconclusive: 56.0% at 13%
 steal time and 99.89% at 0.5% with it, and 99.54% at 2.2% and 99.71% at 1.4% without. They had a settling time of 1 s, and so reported unfolded deltas.

@@ -22,7 +22,7 @@ refused connection printed the address of a Python object.
 
 | Mechanism | Reason |
 | --- | --- |
-| A site starts at most 8 hub calls in one iteration of its loop, from separate queues for polls, downloads, and reports with batches | The heartbeat and an operator's calls do not queue behind hubs |
+| A site starts at most 64 polls and 8 of each other kind of hub call in one iteration of its loop, from separate queues | The heartbeat and an operator's calls do not queue behind hubs |
 | Each answer extends a hub machine's other timeouts to 5 s, by at most 20 s. A caller has one handshake per peer, which outlives its call by up to 5 s | A delay closes no connection, and retries add no handshakes |
 | Concurrent polls share one quorum read, at most ten a second | A site answers only with a record that a quorum has confirmed, at a cost that does not follow the hubs |
 | A site verifies a blob in segments of 2 MiB, and keeps up to 100 for 20 s. A child process folds | Hubs that download together share the work, and a fold slows no call |

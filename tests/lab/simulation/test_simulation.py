@@ -31,7 +31,6 @@ def test_seed_with_rollouts_keeps_every_promise():
     assert result.has_passed, result.error or result.violations.examples
 
 
-@pytest.mark.timeout(1500)
 @pytest.mark.timeout(1200)  # A change of the order of events can make it search many seeds.
 @pytest.mark.parametrize("apply_mutation", VIOLATED_PROMISES)
 def test_mutation_is_caught(apply_mutation, monkeypatch):

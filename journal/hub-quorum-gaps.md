@@ -117,6 +117,15 @@ generation, and lost the core before it had copied the withheld branch with that
 The fault model had counted the site as repaired at its first loaded generation, and an operator had no better signal either. A machine now logs `generations_stored` when it holds every
 generation that the release requires. With fewer than three hubs, the simulation destroys no core disk before that. The seed still loses the core twice afterwards, and passes.
 
+## An empty hub confirmed an outdated set of hubs
+
+In seed 4248, the fleet had grown from one hub to three. The first hub was destroyed, and the core booted from an image whose set had only that hub. The rebuilt hub's
+three empty machines answered. Empty hubs count if no other can know more, but the rule looked only at the members of the set. The core so recovered without the other two,
+which were in its fleet file and stored a confirmed rollback.
+
+A set is known to be the newest only from a readable quorum of it. Without one, the survey now waits for every hub in the fleet file. The cost is an `exclude` if such a
+recovery meets a hub that is listed but not installed. A core whose fleet file is as old as its set still cannot know of the other hubs (`tests/core/recovery/test_outdated_hub_set.py`).
+
 ## A restored hub is not yet a copy
 
 Seed 81356 lost a confirmed rollback for 15 s. All machines of `hub-0` booted from images from before `hub-1` was added. They copied each other's old records, and logged

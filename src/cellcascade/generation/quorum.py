@@ -126,9 +126,10 @@ class Coverage:
         known_ids = self.writable_ids | self.complete_ids
         return all(has_write_quorum(ids, self.writable_ids) or known_ids.issuperset(ids) for ids in hub_sets)
 
-    def can_recover(self, hub_sets: HubSets) -> bool:
+    def can_recover(self, hub_sets: HubSets, listed_ids: Collection[str] = ()) -> bool:
+        """Only a readable quorum proves that a set is the newest. Without one, any of `listed_ids` may know more."""
         known_ids = self.readable_ids | self.complete_ids
-        return all(has_recovery_quorum(ids, self.readable_ids) or known_ids.issuperset(ids) for ids in hub_sets)
+        return all(has_recovery_quorum(ids, self.readable_ids) or known_ids >= {*ids, *listed_ids} for ids in hub_sets)
 
 
 def has_write_quorum(hub_ids: Collection[str], present_ids: Container[str]) -> bool:

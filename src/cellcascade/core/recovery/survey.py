@@ -60,7 +60,11 @@ class Survey:
     def is_sufficient(self, coverage: Coverage) -> bool:
         """Return whether `coverage` is a recovery quorum, at least of the hubs that are not excluded."""
         remaining = tuple(tuple(key for key in ids if key not in self.excluded_ids) for ids in self.hub_sets)
-        return coverage.can_recover(self.hub_sets) or coverage.can_recover(remaining)
+        listed_ids = self._fleet.hubs_by_id.keys() - self.excluded_ids
+        return self._has_quorum(coverage) or coverage.can_recover(remaining, listed_ids)
+
+    def _has_quorum(self, coverage: Coverage) -> bool:
+        return coverage.can_recover(self.hub_sets, self._fleet.hubs_by_id)
 
     def is_reached(self, coverage: Coverage) -> bool:
         """Return whether `coverage` is sufficient, and includes each hub that this survey has reached."""
@@ -68,13 +72,11 @@ class Survey:
         has_same_hubs = (
             coverage.connected_ids >= reached.connected_ids and coverage.readable_ids >= reached.readable_ids
         )
-        return (
-            has_same_hubs and self.is_sufficient(coverage) and (self.is_forced() or coverage.can_recover(self.hub_sets))
-        )
+        return has_same_hubs and self.is_sufficient(coverage) and (self.is_forced() or self._has_quorum(coverage))
 
     def is_forced(self) -> bool:
         """Return whether hubs that have not answered may hold something that an earlier core has confirmed."""
-        return not self.coverage.can_recover(self.hub_sets)
+        return not self._has_quorum(self.coverage)
 
     def is_complete(self) -> bool:
         """Return whether every machine has answered, and no hub has lost its records."""
@@ -87,7 +89,8 @@ class Survey:
 
     def list_awaited_hubs(self) -> list[str]:
         known_ids = self.coverage.readable_ids | self.coverage.complete_ids | self.excluded_ids
-        return [hub_id for hub_id in list_members(self.hub_sets) if hub_id not in known_ids]
+        member_ids = [hub_id for hub_id in list_members(self.hub_sets) if hub_id not in known_ids]
+        return member_ids or sorted(self._fleet.hubs_by_id.keys() - known_ids)
 
     def find_highest_number(self, own_epoch: int = 0) -> int:
         """`own_epoch` is one that an earlier attempt of this recovery has claimed, and has not used."""

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from cellcascade.model.format.tensors import build_model
+from cellcascade.model.format.tensors import build_model, replace_spec
 from cellcascade.model.serving.mlp import MlpRuntime, create_mlp
 from cellcascade.model.serving.runtime import load_runtime
 from tests.model.synthetic import HEADS, draw_rows, get_trained_pair
@@ -27,6 +27,14 @@ def test_hub_runtime_agrees_with_numpy_at_each_batch_size(widths):
     expected, runtime = MlpRuntime(model).compute_logits(features), load_runtime(model, for_hub=True)
     for row_count in (0, 1, 2, 7, 256, 300):
         np.testing.assert_allclose(runtime.compute_logits(features[:row_count]), expected[:row_count], atol=1e-4)
+
+
+def test_hub_quantizes_a_small_int8_model_as_a_tower_does():
+    model, features = create_mlp((32, 256, 256), HEADS, seed=0), np.random.default_rng(0).standard_normal((50, 32), "f")
+    quantized = replace_spec(model, precision="int8")
+    expected = load_runtime(quantized).compute_logits(features)
+    assert np.abs(expected - load_runtime(model).compute_logits(features)).max() > 5e-3
+    np.testing.assert_allclose(load_runtime(quantized, for_hub=True).compute_logits(features), expected, atol=1e-5)
 
 
 def test_linear_model_computes_the_affine_function_of_its_leading_columns():

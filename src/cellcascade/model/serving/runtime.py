@@ -63,7 +63,7 @@ def _create_runtime(model: Model, for_hub: bool, options: RuntimeOptions) -> Run
     is_quantized = needs_quantization(model)
     if model.spec.kind == "mlp" and not (is_quantized or for_hub or find_legacy_tables(model)):
         return MlpRuntime(model)
-    graph, tensors = build_graph(model, for_large_batches=for_hub)
+    graph, tensors = build_graph(model, for_large_batches=for_hub and not is_quantized)  # Conv has no int8 form here.
     if is_quantized and is_served_by_litert(graph):
         data, matrix_offset = convert_graph(model.spec, graph, tensors)
         runtime = LiteRtRuntime(model.spec, data, options.thread_count)

@@ -275,3 +275,18 @@ and 0.0005 above that release's. After the 30 generations without drift, it is 0
 | A fold, from its commit until it is final (target 2 s) | **3.0 s**, and **6.1 s** during a `publish` | |
 | `rollback`, from the command to the last hub (target 1 s) | **2.8 s** | **1.04 s**, and **3.1 s** with starved hubs |
 | `publish` of 4 MB, to its commit | 12 to 24 s | 5.5 to 6.3 s |
+
+## Loss of a hub's site, at `2e6301e9`
+
+These are three runs of each, alternating with release 0.4.3, on 8 to 10 AMD EPYC cores with under 0.05% steal time. No run violated a promise.
+
+| Figure | With standbys | 0.4.3 |
+| --- | --- | --- |
+| On time for the affected towers, from 1 s after the loss | 99.996 to 100% | 9.3 to 9.9% |
+| On time for the other hubs' towers | 100% | 100% |
+| On time for the whole run | 99.93% | 31.6 to 32.1% |
+| Rollback, until the last tower runs it | 0.5 to 1.6 s | 41 to 43 s |
+| CPU of all 28 towers | 1.14 to 1.25 cores | 0.76 to 0.80 |
+
+The CPU figure includes the escalations that 0.4.3 gives up on. On a machine with 1.6 to 14%
+steal time, or on three saturated cores, 11 runs missed an expectation.

@@ -23,6 +23,7 @@ Each entry has a problem, the options that were tried, and their figures at that
 - [The core under a whole fleet's calls](core-load.md)
 - [Losing every core disk](core-loss.md)
 - [A core that 9,000 towers do not saturate](core-scale.md)
+- [The core at 200 hubs and 60,000 towers](core-200-hubs.md)
 - [A restarted hub with 600 towers](crowded-hub.md)
 - [The decision log and outcomes by ID](decision-log.md)
 - [Delta codec: rotated signs without error feedback](delta-codec.md)

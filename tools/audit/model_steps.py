@@ -98,7 +98,7 @@ def export_models(driver: Driver) -> None:
     words = [choose_generation(driver)] if driver.random.random() < 0.3 else []
     words += ["--format", driver.random.choice(["onnx", "safetensors"]), "--output", driver.create_path("export")]
     result = driver.run_command("export", *words, expected_status=0 if words[0] == "--format" else None)
-    if result["status"] == 0:
+    if result["status"] == 0 and driver.is_upgraded():  # An export of 0.4.3 names no generation.
         driver.exports.append(result["output"])
 
 

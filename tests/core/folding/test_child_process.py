@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import resource
 from unittest import mock
 
 import pytest
@@ -133,3 +134,9 @@ def test_killed_children_are_started_again_after_a_delay_but_not_forever(tmp_pat
         run_in_child(blobs, os.getppid)
     assert sum(call.args[0] for call in sleep.call_args_list) == 15
     assert run_in_child(blobs, os.getppid) == os.getpid()
+
+
+def test_result_that_cannot_be_written_is_no_crash_of_the_model(tmp_path):
+    with pytest.raises(OSError, match="could not write its result") as error:
+        run_in_child(BlobStore(FileDisk(tmp_path)), resource.setrlimit, resource.RLIMIT_FSIZE, (0, 0))
+    assert not isinstance(error.value, ChildProcessError)

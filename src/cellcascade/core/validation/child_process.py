@@ -60,6 +60,8 @@ def run_in_child(blobs: BlobStore, function: Callable[..., ResultT], *arguments:
                 if isinstance(result, Exception):
                     raise result
                 return cast(ResultT, result)
+        if code == os.EX_IOERR:  # The models are not at fault, so the caller repeats the work later.
+            raise OSError("the process that evaluates the models could not write its result")
         if code == -signal.SIGKILL and delays_s:
             time.sleep(delays_s.pop(0))
         else:
@@ -92,7 +94,10 @@ def _serve_request(file: BinaryIO) -> None:
         result = function(*arguments)
     except (InputError, OSError) as error:
         result = error
-    _replace_content(file, result, {})
+    try:
+        _replace_content(file, result, {})
+    except OSError:
+        sys.exit(os.EX_IOERR)
 
 
 if __name__ == "__main__":

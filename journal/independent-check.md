@@ -7,6 +7,55 @@ assumption would pass. A model that had written neither the product nor the lab 
 The client protocols and the deployment came from the docs. The stored layouts, the log events, and the arithmetic of the gate,
 the compact rows and the fold had to be read from the source.
 
+## The checks of 0.5.0
+
+These use the [random driver](random-audit.md), on one machine whose load average was 60 to 90 on 32 CPUs. Latencies were therefore not checked.
+The driver had not run since rollouts, roles, coarse rows and packages were added, and could no longer read a manifest.
+
+### Added promises
+
+| Promise | Check |
+| --- | --- |
+| A tower answers with a held import only after a command has selected it, and never with a shadow run's | `waves` |
+| A confirmed hold or shadow run lasts, with all its waves, through every fault until a command or a rejection ends it. Its towers run the import, and nothing newer is released | `hold` |
+| A confirmed `promote` holds like a `publish` | `confirmed_command` |
+| A command beyond the operator's role is refused, and changes nothing | `process_failure`, `confirmed_command` |
+| The audit log has each confirmed release command, with its operator | `audit_log` |
+| A coarse answer is the hub model's on the level that its flags state | `generation_match` |
+| An int8 generation answers as its int8 weights do, in both runtimes and from a package. Rounding an import changes no answer | `generation_match`, `publish` |
+| HTTP answers are right for JSON and binary tensors, with compression and with chunks | `generation_match`, `one_decision` |
+
+Rows now have 64 features, because narrower ones have no coarse levels. The int8 reference rounds weights and activations itself, and allows 0.003.
+
+### Results
+
+| Run | Commit | Requests | Acknowledged deltas | Result |
+| --- | --- | --- | --- | --- |
+| Seeds 103 to 105 and 107 to 110: rollouts, int8, 20 towers, a single site, an upgrade | `d347f9ed` to `69ec0415` | 4,893,371 | 8,226 | No violation, apart from 6 deltas without a copy (below) |
+| Seed 201: all steps, int8, 1 Mbps links | `cb7d2aa4` | 724,759 | 841 | **17 answers differed from their int8 model's.** 6 deltas without a copy |
+| Seed 203: rollouts under faults | `cb7d2aa4` | 717,072 | 893 | No violation |
+| Seed 205: imports in int8, one hub | `cb7d2aa4` with the fix | 156,096 | 189 | No violation |
+| Seed 204: the upgrade from 0.4.3, then all steps | `f37e8ebe` | 360,915 | 555 | No violation |
+
+Five more runs ended early through faults of the driver: two could not read a manifest, two retired a hub during a hold, and one read a field that an export of 0.4.3 lacks.
+Two were stopped when the source changed.
+
+### Findings
+
+| Class | Finding | Outcome |
+| --- | --- | --- |
+| Wrong answer | On x86-64, a built-in hub model of up to 2 MB runs as convolutions, which the quantizer skips. Published in int8, it was served and checked in float32, up to 0.015 from the int8 answer. The core's rounding of its weights thus changed its answers, and an Arm hub would have served unchecked int8. The lab recomputes with the product's runtime, so it agreed | An int8 model never takes that form. Refusing int8 for such a model would have depended on the publishing machine's CPU |
+| Misleading error | During a hold, `fleet retire-hub` waits for a fold that cannot happen, and its error suggested only `--destroyed` | It names the pause and the hold |
+| Availability | A push about 10 s after a hub was destroyed still awaited its machines, and was reverted. Its repetition succeeded | Seen once; not changed |
+
+### Mistakes of the check itself
+
+- `decision_log` excused missing records after any note, and every `--replay` now prints one. The planted omission was not reported, which showed it. With that fixed, all 62 planted violations are reported.
+- One step can restore all towers and all three machines of a hub to earlier images at once. Acknowledged deltas that were not yet folded then exist nowhere, which is a
+  [stated limit](../docs/guarantees.md#limits). The check reported them as lost. It now calls a delta `destroyed` if it is in no fold and only restored machines ever stored it; with two of the three restored, it is still lost. A second model read that change.
+
+Not covered: latencies, lost unsynced writes, lossy links, hub overload, schema changes, the scores of a shadow run, and LiteRT's operators other than dense layers and ReLU.
+
 ## The checks of 0.3.0 with one schedule
 
 The two schedules [below](#the-checks-of-030) were rebuilt as one of 525 s, so that a repetition takes 13 minutes. It adds full disks, clock

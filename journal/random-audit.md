@@ -116,5 +116,5 @@ The checks also raised two false alarms, which were corrected:
 | A partial import differed from the generation that it replaced | The behaviour above | Any generation that was released during the command is accepted |
 | Requests up to 0.7 s before a tower's kill had no response | The starved recorder had sent them late | A request counts from when it was sent, and the last 0.5 s before a kill are excused |
 
-Not covered: lost unsynced writes, lossy links, systemd, int8 models, hub overload, and schema changes in the random steps. After the loss of the core and every hub, the chain of manifests
+Not covered: lost unsynced writes, lossy links, systemd, hub overload, and schema changes in the random steps. [The checks of 0.5.0](independent-check.md#the-checks-of-050) added rollouts, roles, coarse rows and int8. After the loss of the core and every hub, the chain of manifests
 has a gap, which `content_hash` and `staleness` report falsely, so that fault is no random step.

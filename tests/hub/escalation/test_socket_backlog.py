@@ -119,31 +119,3 @@ def test_buffer_that_was_limited_during_a_slowdown_drops_nothing_afterwards(sock
     host.serve_until(loop, 2.5)
     assert server.rejected_request_count == rejected_count > 0
     assert host.socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) == buffer_bytes
-
-
-class PreemptedHost(OverloadedHost):
-    """The worker stops for `stall_s` after each `run_s` of its own time, which can be in the middle of a read."""
-
-    def __init__(self, receiver, sender, request_rate, stall_s, run_s):
-        super().__init__(receiver, sender, request_rate)
-        self._stall_s, self._run_s, self._next_stall_s = stall_s, run_s, run_s
-
-    def spend_time(self, duration_s):
-        if self.now_s + duration_s > self._next_stall_s:
-            duration_s += self._stall_s
-            self._next_stall_s += self._stall_s + self._run_s
-        super().spend_time(duration_s)
-
-
-def test_backlog_after_a_stall_is_answered_while_its_deadlines_allow(sockets):
-    server, loop = create_worker(host := PreemptedHost(*sockets, 0.8 * DATAGRAMS_PER_S, stall_s=0.022, run_s=0.2))
-    host.serve_until(loop, 2)
-    assert server.rejected_request_count == 0
-    assert host.on_time_count > 0.98 * 2 * 0.8 * DATAGRAMS_PER_S
-
-
-def test_read_that_a_stall_has_shortened_does_not_set_the_buffer_limit(sockets):
-    stall_s, run_s = 0.008, 0.047
-    _, loop = create_worker(host := PreemptedHost(*sockets, 1.3 * DATAGRAMS_PER_S, stall_s, run_s))
-    host.serve_until(loop, 2)
-    assert host.on_time_count > 0.95 * 2 * DATAGRAMS_PER_S * run_s / (run_s + stall_s)

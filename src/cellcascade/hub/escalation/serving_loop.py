@@ -19,10 +19,6 @@ from cellcascade.model.spec import Floats
 _READ_DATAGRAM_COUNT = 16
 _MIN_OVERLAPPED_CALL_S = 0.001
 """Passing a shorter call to another thread costs more than the overlap gains."""
-_STALL_WAIT_FACTOR = 1.4
-"""The slack is about two longest calls, and reading and answering a batch takes half of one."""
-_STANDING_DISCARD_COUNT = 2
-"""After a stall, this many reads with discards end the backlog."""
 
 
 class WorkerHost:
@@ -57,11 +53,9 @@ class ServingLoop:
             ThreadPoolExecutor(1, initializer=np.seterr, initargs=("ignore",)) if has_spare_processor else None
         )
         self._backlog = SocketBacklog(host.socket)
-        self._has_backlog = False
-        self._discarding_read_count = 0
-        """Since the socket was last empty."""
-        self._read_counts = (0, 0)
-        """The datagrams of the last two reads. A stall shortens one, so the larger count is the capacity."""
+        self._backlog_count = 0
+        """The consecutive reads that have left datagrams in the socket."""
+        self._read_count = 0
         self._call_s = self._busy_s = self._model_time_s = 0.0
 
     def get_totals(self) -> dict[str, float]:
@@ -98,7 +92,7 @@ class ServingLoop:
         elapsed_s = host.get_time_s() - start_s
         self._busy_s += elapsed_s
         controller.totals.busy_s += elapsed_s
-        if self._has_backlog or server.scheduler.queue or server.responses:
+        if self._backlog_count or server.scheduler.queue or server.responses:
             return None
         self.busy_since_s = math.inf
         return controller.poll_interval_s - elapsed_s
@@ -123,27 +117,23 @@ class ServingLoop:
     def _receive_requests(self) -> None:
         """Read until the socket is empty, or until reading and answering would take half of the longest call.
 
-        After a stall, only datagrams that are about to expire are shed. A standing backlog is shed down to one call.
+        Under a backlog, datagrams that have waited for longer than that call are shed.
         """
         host, server, max_call_s = self._host, self._server, self._server.controller.max_call_s
         end_s, read_count, discard_count = host.get_time_s() + max_call_s / 2, 0, _READ_DATAGRAM_COUNT
-        is_standing = self._discarding_read_count >= _STANDING_DISCARD_COUNT
-        max_wait_s = max_call_s if is_standing else _STALL_WAIT_FACTOR * max_call_s
         while True:
             arrivals, now_s = host.receive_datagrams(), host.get_time_s()
             server.add_datagrams(arrivals, now_s, measure_raw_offset_s())
             read_count += len(arrivals)
             is_full = len(arrivals) == _READ_DATAGRAM_COUNT
-            if self._has_backlog and is_full and arrivals[-1][2] < now_s - max_wait_s:
-                if is_standing:
-                    self._backlog.limit_buffer(max(self._read_counts), now_s)
-                discard_count *= 2
+            if self._backlog_count and is_full and arrivals[-1][2] < now_s - max_call_s:
+                if self._backlog_count > 1:  # Discarding has not ended the backlog, as it would after a stall.
+                    self._backlog.limit_buffer(self._read_count, now_s)
+                discard_count *= 4
                 server.record_discarded_datagrams(self._backlog.discard_datagrams(discard_count))
             if not is_full or now_s + server.scheduler.predict_response_time_s() > end_s:
                 break
-        has_discarded = discard_count > _READ_DATAGRAM_COUNT
-        self._discarding_read_count = self._discarding_read_count + has_discarded if is_full else 0
-        self._has_backlog, self._read_counts = is_full, (self._read_counts[1], read_count)
+        self._backlog_count, self._read_count = self._backlog_count + 1 if is_full else 0, read_count
         if drop_count := self._backlog.take_drop_count(now_s):
             server.record_discarded_datagrams(drop_count)
 

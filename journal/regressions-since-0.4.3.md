@@ -8,7 +8,7 @@ Single runs on different hosts suggested four regressions. Each was measured aga
 | Suspicion | Finding |
 | --- | --- |
 | Towers use 20% more CPU | Real. About 5 points are recovered at 40% escalations |
-| `bench hub` has fallen from 2.1 times mosec to 1.4 | Lower in most runs, and the cause is not found. A request costs a worker the same at a moderate rate |
+| `bench hub` has fallen from 2.1 times mosec to 1.4 | Neither confirmed nor excluded. The efficiency at equal rates is the same, and 0.4.3 itself gives 1.2 to 2.4 on a noisy host |
 | `memory_bound_overload` recovers worse | Not confirmed |
 | LiteRT is 10 to 20% slower without VNNI | At most 6%, and only from 24 rows |
 
@@ -61,6 +61,51 @@ One worker of each version then shared a Xeon CPU at the same time, so that the 
 The control processes take 2 to 12% more. So a request costs the same, but a worker that competes for its CPU near saturation answers fewer. The benchmark reports its most efficient passing step,
 so a lower passing rate lowers the ratio. The suspect was the [shedding of a backlog](hub-load-control.md#design). Without the buffer's limit, or without any discarding, the share was no better, but the steps of
 those two runs were not simultaneous. Next would be the overloaded worker's full calls, which refuse the earliest deadlines. The test needs a CPU for each load process; these two shared one.
+
+### A second attempt, and a change that was reverted
+
+All real runs here are from the Xeon, with other work on the same CPUs. Both versions alternated step by step on 8 CPUs, at 40,000 requests/s of 4 rows and with 99.6% or more on time.
+The new code gave 108, 106, 102 and 96 thousand rows per CPU-second, and 0.4.3 gave 107, 103, 100 and 95. At 60,000, they had 72 to 93% and 81 to 94% on time.
+
+**The benchmark's search turns stalls into a lower ratio.** It never returns above a rate that has failed once, and efficiency grows with the rate. The six whole runs below ran in simultaneous pairs,
+with steps of 2 s and 4 to 5% steal time. The unchanged new code was not among them.
+
+| Version | Ratio to mosec, 1 row | 4 rows | Best passing step at 1 row, thousands of requests/s | Its thousands of rows per CPU-second |
+| --- | --- | --- | --- | --- |
+| 0.4.3 | 2.33, 2.44, 1.23 | 1.79, 2.16, 1.37 | 40, 60, 15 | 28, 32, 17 |
+| New, with the change below | 1.84, 3.12, 0.95 | 1.33, 2.00, 1.04 | 22, 24, 12 | 22, 24, 13 |
+
+The 3.12 comes from a low step of mosec. 0.4.3 passed a higher rate in every pair, so a real difference in the losses after a stall remains possible.
+
+**On a simulated clock, the new code does shed too much after a stall.** One worker with a capacity of 8,000 datagrams/s read a real socket, with 40 ms of slack and random stalls. The table has the share on time
+over four seeds, and in the last column the share of the capacity.
+
+| Load; mean stall, and mean time between stalls | 70%; 20, 300 ms | 60%; 4, 8 ms | 85%; 10, 100 ms | 300%; none |
+| --- | --- | --- | --- | --- |
+| 0.4.3 | 98.1 | 96.0 | 96.7 | 3 |
+| New | 97.5 | 94.8 | 96.1 | 97.4 |
+| Without the overloaded worker's full calls | 97.5 | 94.8 | 96.6 | 97.4 |
+| Without the buffer's limit | 97.6 | 96.8 | 97.4 | 87.2 |
+| Without any discarding | 98.7 | 97.5 | 97.5 | 3 |
+| Reads of a whole call, as in 0.4.3 | 97.9 | 95.9 | 96.7 | 86.9 |
+| A alone: discard after 1.4 longest calls, instead of one | 98.9 | 96.8 | 95.3 | 96.5 |
+| B alone: the discarded batch doubles, instead of growing fourfold | 98.1 | 95.8 | 96.1 | 97.8 |
+| C alone: limit the buffer only after two reads with discards | 97.6 | 96.8 | 97.4 | 97.1 |
+| D alone: the limit is the larger of the last two reads, since a stall shortens one | 97.5 | 96.3 | 96.9 | 97.3 |
+| All four, with A only until the buffer is limited (`be53ddda`) | 98.9 | 97.6 | 98.0 | 96.4 |
+
+The new code lost 1.5 to 2.1% to discards and up to 2.7% to the buffer's limit in the first three cases, and at most 0.6% to refusals.
+
+**Real workers did not confirm that gain, so the change was reverted.** One worker of each version shared a CPU at the same time, each with 9,000 requests/s of 4 rows from a load process on its own CPU.
+
+| On time | Six simultaneous runs of three workers on one CPU | Mean of 24 alternating steps of `bench hub`, about 5% steal time | One worker at 100,000 requests/s |
+| --- | --- | --- | --- |
+| 0.4.3 | 17, 14, 22, 31, 23, 20% | 66% | |
+| New | 69, 68, 74, 90, 93, 89% | 71% | 54, 58, 57% |
+| With the change | 68, 56, 66, 85, 67, 78% | 65% | 54, 53, 56% |
+
+A probable cause, which was not measured: a worker with a third of a CPU cannot answer a datagram that has already waited for 28 ms. Just beyond saturation, the new code is thus far better than 0.4.3.
+The ratio needs a quiet host, or a search that repeats a failed step.
 
 ## Recovery after an overload
 

@@ -184,3 +184,14 @@ hub was open: each push began another trial that only the lost hub could pass. E
 
 The seeded test lets each trial pass. A tower that reverts its move by itself also lowers its count, and a former hub that had missed the push then accepted its activations.
 An image from the trial took it back. Such a tower now activates nothing, as was already the case at a hub that has the push.
+
+## A recovery without a generation dropped the pause
+
+In seed 6520, a recovery could read no generation. It committed a state that was paused, with a release that had the pause's sequence but not its value, because only the
+rollback of a recovery copied that. A later `restore` merged the releases, and so ended the confirmed pause. The rebuilt release now has the pause and the trusted rows from the start.
+
+## Open: a refusal after an acknowledgement
+
+In seed 5907, the only hub acknowledged a delta, and the core committed a fold of it. The hub's site was then destroyed, and the tower's disk was damaged several times.
+A forced recovery continued without that fold, and the rebuilt hub refused the tower's next offer as stale. The tower had probably lost its acknowledgement,
+which is the limit that `excused_no_copy` counts. Whether the checker or the recovery is at fault is not established, so the seed is an expected failure.

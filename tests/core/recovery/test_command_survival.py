@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from cellcascade.admin.backup import restore_backup, write_backup
 from cellcascade.admin.core_client import UnconfirmedError
+from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.recovery.pending_imports import MAX_START_COUNT, PendingImports
 from cellcascade.core.release.importer import Importer
 from cellcascade.errors import InputError
@@ -574,3 +575,17 @@ async def test_running_command_of_a_superseded_import_is_refused(core):
     with pytest.raises(RejectedError, match="superseded"):
         await command
     await assert_served(core, build_pair(3))
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_pause_outlasts_a_recovery_that_finds_no_generation_and_a_restore(core):
+    await write_backup(core.client, backup := VirtualDisk())
+    await core.client.set_paused(True)
+    with mock.patch.object(GenerationFetcher, "fetch_generation", mock.AsyncMock(return_value=False)):
+        restore_disks(core)
+        await wait_until(lambda: core.list_events("core_state_recovered"))
+    assert core.list_events("core_state_recovered")[-1]["recovered_head"] == 0
+
+    await restore_backup(core.client, backup)
+
+    assert (await core.client.get_status()).paused

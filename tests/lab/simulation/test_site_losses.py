@@ -50,3 +50,8 @@ def test_core_loses_no_disk_until_a_restored_hub_has_read_its_release(hub_count,
 
     assert result.has_passed, result.error or result.violations.examples
     assert admissions == [True, False, True]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/hub-quorum-gaps.md; another CPU may give another schedule")
+def test_acknowledged_delta_is_not_refused_after_the_loss_of_its_hub_and_its_acknowledgement():
+    assert not simulate_seed(5907).violations.examples

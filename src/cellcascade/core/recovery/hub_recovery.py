@@ -143,6 +143,8 @@ class HubRecovery:
                 fleet_format=newest.fleet_format,
                 pending_folds=tuple(number for number in release.pending_folds if number in kept),
                 stored_lineages=newest.stored_lineages,
+                paused=state.paused,  # Without a generation, no later step copies these two.
+                validation_rows=state.validation_rows,
                 **{name: getattr(release, name) for name in (*COMMAND_FIELDS, "hub_sets", "read_back")},
             ),
             retained=(),

@@ -42,3 +42,8 @@ The run had 600 Mbps, and 7.7% steal time.
 All 1,900 acknowledged deltas were folded once, up to 484 in a round. The two rounds whose trials ended under load were released 49 and 51 s after their commits, and reached the last tower 1.5 and 2.3 s later.
 After the load, canaries had no traffic, so three rounds were withheld, and validation rejected the last. The three rollbacks that towers saw missed `rollback_count`, which then had no `end_s`.
 Escalations had 99.15% on time, and 99.98% on the one tower machine under 3% steal time. 1,687 fallbacks were late.
+
+## The lost hub in virtual time
+
+A run of 45 s without a core (the loss from 10 to 40 s, and 30% escalations from 25 to 35 s) has no steal time. The hub's towers had 99.94% on time from 1 s after the loss, and the others 99.993%.
+So the links and the protocol allow both targets.

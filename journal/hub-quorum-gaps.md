@@ -190,8 +190,11 @@ An image from the trial took it back. Such a tower now activates nothing, as was
 In seed 6520, a recovery could read no generation. It committed a state that was paused, with a release that had the pause's sequence but not its value, because only the
 rollback of a recovery copied that. A later `restore` merged the releases, and so ended the confirmed pause. The rebuilt release now has the pause and the trusted rows from the start.
 
-## Open: a refusal after an acknowledgement
+## Two open seeds
 
-In seed 5907, the only hub acknowledged a delta, and the core committed a fold of it. The hub's site was then destroyed, and the tower's disk was damaged several times.
-A forced recovery continued without that fold, and the rebuilt hub refused the tower's next offer as stale. The tower had probably lost its acknowledgement,
-which is the limit that `excused_no_copy` counts. Whether the checker or the recovery is at fault is not established, so the seed is an expected failure.
+In seed 5907, the only hub acknowledged a delta and was destroyed, the tower's disk went back to before the acknowledgement, and a forced recovery voided the pending fold.
+No node then knew of the acknowledgement, and the rebuilt hub refused the delta as stale. Another old disk later returned the acknowledgement, and the delta was folded.
+`excused_no_copy` omits folded deltas, so the checker reports that refusal. This is probably the stated limit, but the checker is unchanged.
+
+In seed 6694, a hub was destroyed and removed from the fleet file while the other was rebuilt and damaged. After the faults, the core still awaited the removed hub, and
+confirmed no command. The trace shows no `exclude`. Whether the simulated operator or the core is at fault is not established.

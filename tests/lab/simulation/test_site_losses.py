@@ -53,5 +53,6 @@ def test_core_loses_no_disk_until_a_restored_hub_has_read_its_release(hub_count,
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="journal/hub-quorum-gaps.md; another CPU may give another schedule")
-def test_acknowledged_delta_is_not_refused_after_the_loss_of_its_hub_and_its_acknowledgement():
-    assert not simulate_seed(5907).violations.examples
+@pytest.mark.parametrize("seed", [5907, 6694], ids=["refusal_after_acknowledgement", "wait_for_removed_hub"])
+def test_seed_with_a_destroyed_hub_keeps_every_promise(seed):
+    assert not simulate_seed(seed).violations.examples

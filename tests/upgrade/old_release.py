@@ -1,4 +1,4 @@
-"""Release 0.4.3. The archive has `src/cellcascade` of commit ab5ed87, so it needs no repository history or network."""
+"""Releases 0.4.3 and 0.5.0. Their archives have `src/cellcascade` of commits ab5ed87 and 7b9618af."""
 
 import shlex
 import subprocess
@@ -7,9 +7,9 @@ import tarfile
 from pathlib import Path
 
 
-def install_old_release(directory):
-    """Return an interpreter that imports release 0.4.3, with the libraries of this environment."""
-    with tarfile.open(Path(__file__).with_name("0.4.3-source.tar.xz")) as archive:
+def install_old_release(directory, version="0.4.3"):
+    """Return an interpreter that imports release `version`, with the libraries of this environment."""
+    with tarfile.open(Path(__file__).with_name(f"{version}-source.tar.xz")) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
         archive.extractall(directory)
     path = directory / "python"

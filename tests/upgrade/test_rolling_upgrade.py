@@ -1,4 +1,4 @@
-"""A loaded fleet of release 0.4.3 upgrades to this checkout, one node at a time."""
+"""A loaded fleet of an earlier release upgrades to this checkout, one node at a time."""
 
 import json
 import shutil
@@ -14,8 +14,10 @@ pytestmark = pytest.mark.cluster
 
 
 @pytest.mark.timeout(900)
-def test_no_answer_changes_and_nothing_is_lost(tmp_path):
-    command = [sys.executable, "-m", "tools.upgrade.check", install_old_release(tmp_path / "old"), sys.executable]
+@pytest.mark.parametrize("version", ["0.4.3", "0.5.0"])
+def test_no_answer_changes_and_nothing_is_lost(tmp_path, version):
+    old_python = install_old_release(tmp_path / "old", version)
+    command = [sys.executable, "-m", "tools.upgrade.check", old_python, sys.executable]
     command += [tmp_path / "fleet", "--towers-per-hub=1", f"--core-count={3 if shutil.which('etcd') else 1}"]
     # The share of timely answers depends on the machine, so only the rehearsal on idle CPUs has a limit for it.
     command += ["--min-on-time-share=0"]

@@ -47,7 +47,11 @@ async def check_core(client, expected):
 
 @pytest.mark.parametrize(
     ("version", "store"),
-    [("0.1.0", "sqlite"), ("0.1.0", "etcd"), *itertools.product(["0.2.0", "0.3.0", "0.4.3"], ["single", "etcd"])],
+    [
+        ("0.1.0", "sqlite"),
+        ("0.1.0", "etcd"),
+        *itertools.product(["0.2.0", "0.3.0", "0.4.3", "0.5.0"], ["single", "etcd"]),
+    ],
 )
 def test_a_fleet_continues_from_the_data_of_an_earlier_release(tmp_path, version, store):
     if store == "etcd" and not shutil.which("etcd"):
@@ -73,5 +77,7 @@ def test_a_fleet_continues_from_the_data_of_an_earlier_release(tmp_path, version
         call_core(fleet.directory / "fleet.toml", None, lambda client: check_core(client, expected))
         if store != "etcd":
             files = ["--tower=models/tower.safetensors", "--hub=models/hub.onnx"]
+            if version == "0.5.0":  # Its exports name their generation, which an import has since replaced.
+                files.append("--allow-stale-export")
             fleet.run_command("publish", *files, "--skip-validation", "--skip-canary")
         assert not fleet.read_events("node_failed") and not fleet.read_events("core_state_lost")

@@ -1,3 +1,3 @@
 """Tower-to-hub cascade inference and model generation sync for mobile networks."""
 
-__version__ = "0.5.0"
+__version__ = "0.6.0"

@@ -18,7 +18,7 @@ from cellcascade.delta.records import DeltaId
 from cellcascade.errors import InputError
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.command_progress import ROLLBACK_IN_PROGRESS
-from cellcascade.generation.manifest import FLEET_FORMAT, Manifest
+from cellcascade.generation.manifest import FLEET_FORMAT, QUORUM_FLEET_FORMAT, Manifest
 from cellcascade.generation.model_store import list_model_blobs, load_model
 from cellcascade.generation.provenance import PartSource
 from cellcascade.generation.quorum import MAX_HOLD_S
@@ -249,7 +249,7 @@ class CoreClient:
                 raise
             if plan and status.release and status.release.fleet_format < FLEET_FORMAT:
                 raise InputError(messages.UPGRADE_INCOMPLETE)  # A core of release 0.4.3 would ignore `plan`.
-            if status.site_format < FLEET_FORMAT:  # It would drop a gate's rule, but keep the rule's threshold.
+            if status.site_format < QUORUM_FLEET_FORMAT:  # It would drop a gate's rule, but keep its threshold.
                 request = replace(request, gates=tuple(gate.remove_deferral() for gate in request.gates))
             response = await self.transport.call_method(site_id, messages.PUBLISH, request, timeout_s)
             remaining_bytes = sum(ref.size_bytes for ref in response.missing)

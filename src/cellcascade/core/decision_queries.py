@@ -8,6 +8,7 @@ import msgspec
 from cellcascade.core.audit import log_command
 from cellcascade.core.fleet_status import DISCONNECT_INTERVAL_COUNT, FleetStatus
 from cellcascade.errors import InputError
+from cellcascade.generation.manifest import QUORUM_FLEET_FORMAT
 from cellcascade.link.rpc import Peer, RetryLaterError, Router
 from cellcascade.link.upload import UploadProgress
 from cellcascade.node.context import NodeContext
@@ -28,8 +29,6 @@ HOLD_S = 1.0
 ABANDONED_S = 5.0
 """A query ends when its operator has not called for this long."""
 MAX_SILENCE_S = 60.0
-_FIRST_FLEET_FORMAT = 2
-"""Nodes of a lower format know no queries."""
 
 
 @dataclass
@@ -100,7 +99,7 @@ class DecisionQueries:
             queries.append(entry.query)
             if tower_id in report.towers:  # An old machine removes the tower's format, so the machine is checked first.
                 for node_id, item in ((machine_id, report.machine), (tower_id, report.towers[tower_id])):
-                    if item.fleet_format < _FIRST_FLEET_FORMAT and not entry.error:
+                    if item.fleet_format < QUORUM_FLEET_FORMAT and not entry.error:
                         path = f", through which {tower_id} reports," if node_id == machine_id else ""
                         entry.error = f"{node_id}{path} runs {item.software_version}, which has no decision queries"
                         self._changed.notify_waiters()

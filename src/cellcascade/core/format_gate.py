@@ -13,7 +13,7 @@ from cellcascade.core.policy.state import STATE_FORMAT_VERSION
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
-from cellcascade.generation.manifest import FLEET_FORMAT
+from cellcascade.generation.manifest import FLEET_FORMAT, QUORUM_FLEET_FORMAT
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.node.context import NodeContext
 
@@ -47,7 +47,7 @@ class FormatGate:
         """Return the remedy if connected machines of `hub_ids` run a release that cannot count in a quorum."""
         fleet, connected = self._context.fleet, self._status.get_connected_nodes()
         machine_ids = (key for key in fleet.machines_by_id if key in connected and fleet.get_hub(key).id in hub_ids)
-        if not (older_ids := self._list_older_ids(machine_ids)):
+        if not (older_ids := self._list_older_ids(machine_ids, QUORUM_FLEET_FORMAT)):
             return None
         names = ", ".join(older_ids[:MAX_NAMED_NODE_COUNT])
         return f"upgrade the {len(older_ids)} of their machines that run an earlier release, such as {names}"
@@ -57,15 +57,15 @@ class FormatGate:
             return []
         return self._list_older_ids(core_id for core_id in core_ids if core_id != self._context.node_id)
 
-    def _list_older_ids(self, node_ids: Iterable[str]) -> list[str]:
-        """Return those of `node_ids` that report an earlier format, or that have had no time to report yet."""
+    def _list_older_ids(self, node_ids: Iterable[str], fleet_format: int = FLEET_FORMAT) -> list[str]:
+        """Return those of `node_ids` that report less than `fleet_format`, or that have had no time to report yet."""
         connected = self._status.get_connected_nodes()
         timeout_s = DISCONNECT_INTERVAL_COUNT * self._context.fleet.telemetry.report_interval_s
         is_starting = asyncio.get_running_loop().time() < self._start_s + timeout_s
         return [
             node_id
             for node_id in node_ids
-            if (connected[node_id].fleet_format < FLEET_FORMAT if node_id in connected else is_starting)
+            if (connected[node_id].fleet_format < fleet_format if node_id in connected else is_starting)
         ]
 
     async def _raise_fleet_format(self, leadership: Leadership) -> None:

@@ -13,8 +13,10 @@ from cellcascade.storage.blob_ref import BlobRef, Sha256, compute_blob_ref
 
 GenerationKind = Literal["import", "learned", "rollback"]
 
-FLEET_FORMAT = 2
-"""The newest set of formats that this release reads. Release 0.4.3 reads set 1."""
+FLEET_FORMAT = 3
+"""The newest set of formats that this release reads. Release 0.5.0 reads set 2, and release 0.4.3 set 1."""
+QUORUM_FLEET_FORMAT = 2
+"""The first set with the hubs' quorum, the tower registry, decision queries, deferral rules and fallback models."""
 EMPTY_LEDGER = compute_blob_ref(msgspec.msgpack.encode({"hubs": {}, "format_version": 2}))
 """The ledger of a generation without deltas. Only the core decodes ledgers."""
 

@@ -18,7 +18,7 @@ RequestId = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
 """Chosen by the caller. A repeated request with the same ID returns the generation that the first one committed."""
 GenerationNumber = Annotated[int, msgspec.Meta(ge=1)]
 MAX_LISTED_GENERATIONS = 256
-UPGRADE_INCOMPLETE = "--canary, --hold and --shadow need an upgraded fleet; upgrade the nodes that run release 0.4.3"
+UPGRADE_INCOMPLETE = "--canary, --hold and --shadow need an upgraded fleet; upgrade the nodes of an earlier release"
 
 
 class CoreStatus(msgspec.Struct, frozen=True):

@@ -25,7 +25,7 @@ from cellcascade.generation.rollout import Rollout
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.storage.blob_ref import BlobRef
 
-STATE_FORMAT_VERSION: Final = 5
+STATE_FORMAT_VERSION: Final = 6
 REMEMBERED_REQUEST_COUNT = 32
 RECENT_RECORD_COUNT = 64
 MAX_LINEAGE_COUNT = 9
@@ -64,8 +64,8 @@ class QueuedImport(msgspec.Struct, frozen=True):
 
 
 class CoreState(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2, 3, 4, 5] = STATE_FORMAT_VERSION
-    """An earlier version lacks fields, which take their defaults. Release 0.4.3 writes version 4, and refuses 5."""
+    format_version: Literal[1, 2, 3, 4, 5, 6] = STATE_FORMAT_VERSION
+    """An earlier version lacks fields, which take their defaults. Release 0.5.0 writes version 5, and refuses 6."""
     release: Release = NO_RELEASE
     """Its `head` is 0 before the first generation."""
     manifests: BlobRef | None = None

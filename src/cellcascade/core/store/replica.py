@@ -31,7 +31,16 @@ from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
 from cellcascade.generation.epochs import count_remaining_numbers
 from cellcascade.generation.history import ReleaseRecord
-from cellcascade.generation.manifest import FLEET_FORMAT, GenerationKind, Manifest, ModelRef, Package, Release, Signed
+from cellcascade.generation.manifest import (
+    FLEET_FORMAT,
+    QUORUM_FLEET_FORMAT,
+    GenerationKind,
+    Manifest,
+    ModelRef,
+    Package,
+    Release,
+    Signed,
+)
 from cellcascade.generation.model_store import save_model
 from cellcascade.generation.provenance import Provenance
 from cellcascade.generation.signing import compute_manifest_hash, renew_signature, sign_record
@@ -322,7 +331,7 @@ class Replica:
         # Within an epoch, a higher generation that a hub has returned must not age the towers' deltas.
         is_same_epoch = parent is not None and parent.height and parent.number == number - 1
         gates = successor.pair.gates
-        if base.state.release.fleet_format < FLEET_FORMAT and successor.kind != "rollback":
+        if base.state.release.fleet_format < QUORUM_FLEET_FORMAT and successor.kind != "rollback":
             gates = tuple(replace(gate.remove_deferral(), fallback=b"", coarse_encoding=None) for gate in gates)
         manifest = Manifest(
             number=number,

@@ -11,7 +11,7 @@ import itertools
 import math
 from typing import TypeVar
 
-from cellcascade.generation.manifest import FLEET_FORMAT
+from cellcascade.generation.manifest import QUORUM_FLEET_FORMAT
 from cellcascade.generation.messages import Activation
 from cellcascade.generation.registry_messages import (
     COMMIT_MOVES,
@@ -77,7 +77,7 @@ class RegistryClient:
     def has_registry(self) -> bool:
         """A core of release 0.4.3 has no registry. It answers no READ_REGISTRY, so no former hub relies on one."""
         release = self._state.release
-        return release is not None and (release.fleet_format >= FLEET_FORMAT or bool(self.leader_id))
+        return release is not None and (release.fleet_format >= QUORUM_FLEET_FORMAT or bool(self.leader_id))
 
     def report_outdated_settings(self) -> None:
         version = self.status.moves_version

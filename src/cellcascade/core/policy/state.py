@@ -61,6 +61,8 @@ class QueuedImport(msgspec.Struct, frozen=True):
     blobs: tuple[BlobRef, ...]
     start_count: int = 0
     """The number of processes that have continued it."""
+    certificate_ids: tuple[str, ...] = ()
+    """`Peer.certificate_ids` of the operator, whose revocation refuses the import. Empty up to release 0.5."""
 
 
 class CoreState(msgspec.Struct, frozen=True, kw_only=True):

@@ -27,6 +27,7 @@ from cellcascade.storage.blob_ref import BlobRef
 
 STATE_FORMAT_VERSION: Final = 6
 REMEMBERED_REQUEST_COUNT = 32
+RELEASED_REQUEST_COUNT = 8
 RECENT_RECORD_COUNT = 64
 MAX_LINEAGE_COUNT = 9
 RELEASED_UNVALIDATED_COUNT = 2
@@ -131,6 +132,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """Released generations that a recovery could not read, and so replaced with an earlier one; preferred first."""
     refused_imports: tuple[RefusedImport, ...] = ()
     """Newest first."""
+    covered_archived_tips: tuple[int, ...] = ()
+    """Those of `release.archived_tips` whose deltas `ledger` lists. A recovery reads the others from the archives."""
 
     @property
     def next_generation(self) -> int:
@@ -260,7 +263,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
         """Return the state with the next release, whose fields differ by `changes`."""
         release = replace(commands.migrate_release(self.release), sequence=self.release.sequence + 1, **changes)
         copied = {"paused": self.paused, "validation_rows": self.validation_rows, "min_generation": self.min_generation}
-        return replace(self, release=replace(release, recovery=self.build_recovery_record(release), **copied))
+        release = replace(release, requests=self.requests[-RELEASED_REQUEST_COUNT:], **copied)
+        return replace(self, release=replace(release, recovery=self.build_recovery_record(release)))
 
     def build_recovery_record(self, release: Release) -> RecoveryRecord:
         numbers = sorted(filter(None, {release.released, release.rollback_target, self.trial_baseline}))

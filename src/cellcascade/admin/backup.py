@@ -1,5 +1,6 @@
 """Copies the core's retained generations to a directory, and back."""
 
+import asyncio
 import contextlib
 import fcntl
 from collections.abc import Callable, Iterator
@@ -25,6 +26,9 @@ INDEX_NAME = "backup-index"
 LOCK_NAME = "backup-lock"
 """Written first, so a directory without this file is not a backup, whatever names its files have."""
 INDEX_TIMEOUT_S = 60.0
+READ_BACK_POLL_INTERVAL_S = 0.5
+READ_BACK_POLL_COUNT = 40
+"""After a recovery that has nothing to download, the read-back ends with the hubs' next inventories."""
 
 
 class _StateReferences(msgspec.Struct):
@@ -65,7 +69,10 @@ async def write_backup(client: CoreClient, disk: Disk) -> BackupIndex:
             raise RetryLaterError(f"a commit replaced the state during the backup: {error}") from error
         return index
 
-    await client.get_status()  # Finds the leader with a short timeout.
+    for _ in range(READ_BACK_POLL_COUNT):  # This also finds the leader with a short timeout.
+        if not ((release := (await client.get_current_status()).release) and release.read_back):
+            break
+        await asyncio.sleep(READ_BACK_POLL_INTERVAL_S)
     index = await client.run_on_leader(download_state)
     blobs.collect_garbage(index.blobs)
     write_record(disk, INDEX_NAME, index)
@@ -73,12 +80,17 @@ async def write_backup(client: CoreClient, disk: Disk) -> BackupIndex:
 
 
 def list_missing_content(index: BackupIndex) -> list[str]:
-    """Name what the backup's state refers to, but the core had lost."""
+    """Name what the backup's state refers to, but the core had lost or had yet to read back."""
     state = msgspec.msgpack.decode(index.state, type=_StateReferences)
     numbers = {*state.retained, *state.release.pinned}.difference(index.generations, state.release.pending_folds)
     missing = [f"generation {number}" for number in sorted(numbers)]
     if state.validation_rows is not None and state.validation_rows not in index.blobs:
         missing.append("the trusted validation rows")
+    if read_back := state.release.read_back:
+        unread = [number for number in read_back.tips if number not in index.generations]
+        missing.append(
+            f"the generations that hubs or archives have yet to return{f', such as {unread}' * bool(unread)}"
+        )
     return missing
 
 

@@ -97,6 +97,12 @@ class CoreClient:
         """Ask all sites at once, so that a dead one causes no delay. Later calls start at the site that answered."""
         return await self._run_query(lambda _, timeout_s: self._request_any_status(timeout_s))
 
+    async def get_current_status(self) -> messages.CoreStatus:
+        """Wait for a recovering core, whose `get_status` describes an empty or old state. Commands must use this."""
+        while (status := await self.get_status()).suspension:
+            await self.list_generations(1)  # The core answers this only after its recovery.
+        return status
+
     async def query_leader(self, method: Method[RequestT, ResponseT], request: RequestT) -> ResponseT:
         """Like `call_leader`, for a read-only `method` that a saturated site may answer after CALL_TIMEOUT_S."""
         return await self._run_query(
@@ -165,8 +171,7 @@ class CoreClient:
 
         `first_generation` names the rollout. By default, it is the open one. `on_wait` is told if it is a shadow run.
         """
-        await self.list_generations(1)  # Unlike `get_status`, this waits for a recovering core.
-        status = await self.get_status()
+        status = await self.get_current_status()
         if not (status.rollout and status.release and (rollout := status.release.rollout)):
             raise InputError("no import is held or in a shadow run; `cellcascade generations` shows the verdicts")
         request = messages.PromoteRequest(
@@ -295,8 +300,7 @@ class CoreClient:
 
     async def fetch_manifest(self, number: int | None = None) -> Manifest:
         """Return the manifest of generation `number`; by default, of the released generation."""
-        await self.list_generations(1)  # Unlike `get_status`, this waits for a recovering core.
-        release = (await self.get_status()).release
+        release = (await self.get_current_status()).release
         if release is None:
             raise InputError("the core has no generation yet")
         number = release.released if number is None else number
@@ -330,7 +334,7 @@ class CoreClient:
         return next((info.manifest for info in listed if info.manifest.number == number and info.retained), None)
 
     async def find_released_manifest(self) -> Manifest | None:
-        release = (await self.get_status()).release
+        release = (await self.get_current_status()).release
         return await self._find_retained_manifest(release.released) if release and release.released else None
 
     async def fetch_schema(self, manifest: Manifest | None = None) -> Schema | None:

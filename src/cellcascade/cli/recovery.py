@@ -42,9 +42,9 @@ def back_up_core(
     print_result(as_json, {"generations": index.generations, "size_bytes": size_bytes, "missing": missing}, text)
     if missing:
         raise InputError(
-            f"the backup is incomplete, because the core has lost {_format_list(missing)}. The rest is restorable. "
-            "Start any core node that is down, and keep your earlier backups; `cellcascade restore` returns what they "
-            "hold to the core"
+            f"the backup is incomplete, because the core lacks {_format_list(missing)}. The rest is restorable. "
+            "Start any node that is down, repeat the backup once `cellcascade status` lists no problem, and keep your "
+            "earlier backups; `cellcascade restore` returns what they hold to the core"
         )
 
 
@@ -64,7 +64,7 @@ def restore_core(
 
     async def restore_generations(client: "CoreClient") -> tuple[list[int], int | None]:
         generations = await restore_backup(client, FileDisk(directory, is_read_only=True), report_wait, omitted.update)
-        release = (await client.get_status()).release
+        release = (await client.get_current_status()).release
         return generations, release.released if release else None
 
     generations, released = call_core(fleet, credentials, restore_generations)

@@ -48,7 +48,7 @@ def list_generations(
 async def fetch_generation_rows(client: "CoreClient", limit: int) -> list[dict[str, object]]:
     """Return the newest generations, with the stages of one release that lists none above them."""
     while True:
-        generations, release = await client.list_generations(limit), (await client.get_status()).release
+        generations, release = await client.list_generations(limit), (await client.get_current_status()).release
         if release is None:
             return []
         if generations and generations[0].manifest.number >= release.head:
@@ -79,7 +79,7 @@ async def restore_generation(client: "CoreClient", to: int | None) -> tuple[dict
     """Roll back, and return the result as JSON fields and as text. Both name any known fault of the restored models."""
     number = await client.roll_back(to)
     restores = (await client.call_leader(LIST_GENERATIONS, GenerationQuery(number, 1))).generations[0].manifest.restores
-    release = (await client.get_status()).release
+    release = (await client.get_current_status()).release
     recovery = release.recovery if release and release.recovery else RecoveryRecord()
     suspect, failed = dict(recovery.suspect_ancestors).get(number), dict(recovery.failed_ancestors).get(number)
     text = f"Released generation {number}, which restores generation {restores}."

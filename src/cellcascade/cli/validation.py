@@ -39,7 +39,7 @@ def show_validation_rows(
     fleet: FleetOption = DEFAULT_FLEET_PATH, credentials: CredentialsOption = None, as_json: JsonOption = False
 ) -> None:
     """Show whether the core has a validation set."""
-    ref = call_core(fleet, credentials, lambda client: client.get_status()).validation_rows
+    ref = call_core(fleet, credentials, lambda client: client.get_current_status()).validation_rows
     text = f"The validation set has {ref.size_bytes:,} bytes and SHA-256 {ref.sha256}." if ref else "No validation set."
     print_result(as_json, {"sha256": ref and ref.sha256, "size_bytes": ref and ref.size_bytes}, text)
 

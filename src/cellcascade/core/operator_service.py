@@ -81,7 +81,7 @@ class OperatorService:
             release,
             state.paused,
             self._intake.count_queued_deltas(),
-            self._leadership.suspension,
+            self._leadership.get_suspension(),
             list(reversed(state.apply_suspicions().history)),
             self._releaser.get_progress(),
             state.validation_rows,

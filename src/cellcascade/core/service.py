@@ -8,6 +8,7 @@ from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.folding.round_committer import RoundCommitter
 from cellcascade.core.format_gate import FormatGate
+from cellcascade.core.operator_gate import OperatorGate
 from cellcascade.core.operator_service import OperatorService
 from cellcascade.core.quorum.client import QuorumClient
 from cellcascade.core.quorum.finalizer import FoldFinalizer
@@ -52,6 +53,7 @@ class CoreService:
         replica.check_format, replica.get_connected_format = gate.check_can_commit, gate.get_connected_format
         count_towers = self.fleet_status.count_connected_towers
         leadership = Leadership(context, store, replica, count_towers, lambda: keyring.can_sign() and gate.can_lead())
+        site_router = self.operator_gate = OperatorGate(site_router, leadership)
         intake = BatchIntake(context, site_router, replica, leadership, self.fleet_status)
         releaser = Releaser(context, replica, leadership, self.fleet_status)
         importer = Importer(context, site_router, replica, leadership, releaser)
@@ -66,12 +68,16 @@ class CoreService:
         if not is_witness:
             client = QuorumClient(context, transport, router, leadership.is_leader)
             client.advise_hub_upgrade = gate.advise_hub_upgrade
-            writer = QuorumWriter(context, router, replica, leadership, client, keyring)
-            coordinator = RecoveryCoordinator(context, transport, router, replica, leadership, client, writer, keyring)
+            writer = QuorumWriter(context, site_router, replica, leadership, client, keyring)
+            coordinator = RecoveryCoordinator(
+                context, transport, site_router, replica, leadership, client, writer, keyring
+            )
+            self.operator_gate.on_call = coordinator.record_call
+            inventory = InventoryService(context, transport, site_router, replica, leadership, intake, keyring)
             add_release_handlers(context, router, replica, client, keyring, coordinator.is_outdated, gate.can_lead)
             add_archive_handlers(context, router, replica, keyring)
             add_relay_handlers(context, transport, router)
-            BackupService(context, router, replica, leadership, coordinator, keyring)
+            BackupService(context, site_router, replica, leadership, coordinator, keyring)
             add_registry_handlers(context, router, replica, leadership)
             self._runners += [
                 self.fleet_status.run,
@@ -83,7 +89,7 @@ class CoreService:
                 importer.run,
                 PendingImports(context, replica, leadership, importer).run,
                 BranchLimit(context, replica, leadership).run,
-                InventoryService(context, transport, router, replica, leadership, intake, keyring).run,
+                inventory.run,
                 coordinator.run,
                 RoundCommitter(context, replica, leadership, self.fleet_status, intake, importer, releaser).run,
                 releaser.run,

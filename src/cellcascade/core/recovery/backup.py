@@ -89,6 +89,7 @@ class BackupService:
 
     async def _restore_backup(self, peer: Peer, index: BackupIndex) -> RestoreProgress:
         """The upload may precede the recovery from the hubs, which then need not download the same blobs."""
+        self._coordinator.record_call()
         self._leadership.check_leader()
         blobs = self._replica.blobs
         try:

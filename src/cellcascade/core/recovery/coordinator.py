@@ -21,7 +21,6 @@ from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.errors import InputError
 from cellcascade.generation import epochs
 from cellcascade.generation.manifest import Release
-from cellcascade.generation.operator_messages import COMMIT_REVOCATIONS, PUBLISH, SET_PAUSED, SET_VALIDATION_ROWS
 from cellcascade.generation.quorum import (
     Answers,
     Coverage,
@@ -33,7 +32,6 @@ from cellcascade.generation.quorum import (
 )
 from cellcascade.generation.recovery_messages import (
     EXCLUDE_HUBS,
-    RESTORE_BACKUP,
     SKIP_LOST_NUMBERS,
     Exclusion,
     RecoveryStatus,
@@ -106,8 +104,6 @@ class RecoveryCoordinator:
         leadership.suspension = "the site has just started"
         router.add_handler(EXCLUDE_HUBS, self._exclude_hubs)
         router.add_handler(SKIP_LOST_NUMBERS, self._skip_lost_numbers)
-        for method in (PUBLISH, SKIP_LOST_NUMBERS, SET_PAUSED, SET_VALIDATION_ROWS, COMMIT_REVOCATIONS, RESTORE_BACKUP):
-            router.add_guard(method, self._record_command)
 
     async def run(self) -> None:
         await repeat_step(self._context, self._check_state, "commits_suspended")
@@ -302,11 +298,11 @@ class RecoveryCoordinator:
         self._leadership.suspension = reason
         self._context.set_condition(HUBS_CONDITION, reason if self._leadership.is_leader() else None)
 
-    async def _record_command(self) -> None:
+    def record_call(self) -> None:
+        """Once an operator waits, a new fleet waits for its last machines only for NEW_FLEET_GRACE_S."""
         self._first_command_s = min(self._first_command_s, asyncio.get_running_loop().time())
 
     async def _skip_lost_numbers(self, peer: Peer, request: Empty) -> Empty:
-        self._leadership.check_can_commit()
         state, number = self._replica.snapshot.state, epochs.UNSEEN_BLOCK_COUNT * epochs.BLOCK_SIZE
         if not state.release.head and state.min_generation <= number:
             self._required_number = max(self._required_number, number)

@@ -21,6 +21,7 @@ from cellcascade.delta.messages import REPORT_INVENTORY, Inventory, InventorySta
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest, ReadBack, Signed
 from cellcascade.generation.quorum import has_recovery_quorum
+from cellcascade.generation.recovery_messages import CONFIRM_REMOVAL
 from cellcascade.generation.signing import verify_record
 from cellcascade.generation.waiting import SYNC_ERRORS
 from cellcascade.link.identity.keyring import Keyring
@@ -62,11 +63,20 @@ class InventoryService:
         self._missing_lineages: dict[str, set[int]] = {}
         """By machine, the lineages of its deltas of which the core had no generation."""
         router.add_handler(REPORT_INVENTORY, self._handle_inventory)
+        router.add_guard(CONFIRM_REMOVAL, self._check_all_read)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             for step in (self._adopt_newest_offer, self._adopt_archived_base, self._update_unread_hubs):
                 tasks.create_task(repeat_step(self._context, step, "generation_adoption_failed"))
+
+    async def _check_all_read(self) -> None:
+        """A hub that is about to be removed may have the only copy of a generation that the core has yet to read."""
+        if self._leadership.can_commit() and (self._replica.snapshot.state.get_read_back() or self._holder_ids):
+            raise RetryLaterError(
+                "the core has yet to read generations back; wait until `cellcascade status` shows neither "
+                f"{CONDITION_NAME} nor {UNREAD_CONDITION_NAME}"
+            )
 
     def _follow_recovery(self) -> None:
         if (min_generation := self._replica.snapshot.state.min_generation) != self._min_generation:

@@ -73,8 +73,12 @@ class Leadership:
     def is_leader(self) -> bool:
         return self.get_leader_id() == self._context.node_id
 
+    def get_suspension(self) -> str | None:
+        """A read can return a state that has lost commits before the recovery has set `suspension`."""
+        return self.suspension or (None if self._replica.snapshot.is_current else "the core may have lost commits")
+
     def can_commit(self) -> bool:
-        return self.suspension is None and self.is_leader()
+        return self.get_suspension() is None and self.is_leader()
 
     def check_leader(self) -> None:
         if (leader_id := self.get_leader_id()) != self._context.node_id:
@@ -85,8 +89,8 @@ class Leadership:
 
     def check_can_commit(self) -> None:
         self.check_leader()
-        if self.suspension is not None:
-            raise RetryLaterError(f"{self._context.node_id} has suspended commits: {self.suspension}")
+        if suspension := self.get_suspension():
+            raise RetryLaterError(f"{self._context.node_id} has suspended commits: {suspension}")
 
     @contextlib.contextmanager
     def resign_on_disk_error(self) -> Iterator[None]:

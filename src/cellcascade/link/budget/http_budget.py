@@ -71,7 +71,10 @@ class Reservation:
 
 
 class HttpBudget:
-    """Admits exchanges in arrival order for each class. A tenth of the budget covers unreported retransmissions."""
+    """Admits exchanges in arrival order for each class. A tenth of the budget covers unreported retransmissions.
+
+    A control call uses the tokens of transfers if its own do not suffice, because reports grow with a hub's towers.
+    """
 
     def __init__(self, settings: LinkSettings, share_mbps: float, chunk_bytes: int) -> None:
         self.max_exchange_bytes = estimate_wire_bytes(6 * chunk_bytes, settings)
@@ -94,15 +97,25 @@ class HttpBudget:
         """Wait until the wire bytes are paid for. They stay outstanding until the block ends."""
         assert request_bytes + response_bytes <= self.max_exchange_bytes
         is_control = priority is Priority.CONTROL and request_bytes + response_bytes <= MAX_CONTROL_EXCHANGE_BYTES
-        traffic_class = TrafficClass.CONTROL if is_control else TrafficClass.SYNC
+        classes = list(self._limits) if is_control else [TrafficClass.SYNC]
         budget, reservation = self._budget, Reservation()
-        async with self._queues[traffic_class]:
-            while not budget.reserve_bytes(traffic_class, request_bytes, response_bytes, time.monotonic()):
-                wait_s = budget.compute_wait_s(traffic_class, request_bytes, response_bytes, time.monotonic())
-                await asyncio.sleep(wait_s + MIN_BUDGET_WAIT_S)
+        async with self._queues[classes[0]]:
+            traffic_class = await self._reserve_from_any(classes, request_bytes, response_bytes)
         try:
             yield reservation
         finally:
             budget.release_bytes(
                 traffic_class, request_bytes, response_bytes, reservation.refund_bytes, time.monotonic()
             )
+
+    async def _reserve_from_any(
+        self, classes: list[TrafficClass], request_bytes: int, response_bytes: int
+    ) -> TrafficClass:
+        """Wait until one of `classes` has paid for the exchange, and return it."""
+        while True:
+            exchange = request_bytes, response_bytes, time.monotonic()
+            for traffic_class in classes:
+                if self._budget.reserve_bytes(traffic_class, *exchange):
+                    return traffic_class
+            wait_s = min(self._budget.compute_wait_s(traffic_class, *exchange) for traffic_class in classes)
+            await asyncio.sleep(wait_s + MIN_BUDGET_WAIT_S)

@@ -22,6 +22,8 @@ GUARANTEED_ACCESS_SHARE = 0.4
 """The part of an oversubscribed access link that is divided equally, and that towers use without credit."""
 GUEST_ACCESS_SHARE = 0.25
 """The part of the home towers' entitlements that a hub lends. With more, a lost machine would cost escalations."""
+MAX_ENTITLEMENT_RATIO = 1.03
+"""Of the entitlements to what idle guests leave. Transfers pay for the excess, and so keep 7.6% of a full link."""
 LENDING_BURST_S = 1.4
 """A home tower's further burst, as time at the rate that it lends. It lasts until the guests' leases have ended."""
 GUEST_RATE_BYTES_PER_S = 3000
@@ -29,6 +31,10 @@ GUEST_RATE_BYTES_PER_S = 3000
 GUEST_CONTROL_BYTES_PER_S = 6000
 """What an active guest gets besides the credit for its rows. Its standby then carries all of its control traffic."""
 MIN_TOWER_RATE_BYTES_PER_S = 5000
+MAX_TOWER_RATE_BYTES_PER_S = 1e9
+"""A larger budget is used only up to this rate, so that every credit fits the 32 bits of a heartbeat's response."""
+MAX_BURST_COST_SHARE = 0.25
+"""The part of its guaranteed rate that a home tower pays at most for its lending burst."""
 CREDIT_LEASE_S, GUEST_LEASE_S = 3.5, 1.1
 IPV6_TCP_HEADER_BYTES = 72
 
@@ -108,7 +114,8 @@ def compute_class_limits(settings: LinkSettings, rate: float, entitlement: Entit
     rate -= entitlement.burst_bytes / BUDGET_WINDOW_S
     limits = dict(build_tower_limits(settings))
     escalation, control, handshake, sync = [limit.rate_share * rate for limit in limits.values()]
-    spare_rate = sync + max(control + handshake - MIN_TOWER_RATE_BYTES_PER_S, 0.0)
+    min_control_rate = max(MIN_TOWER_RATE_BYTES_PER_S - handshake, MIN_TOWER_RATE_BYTES_PER_S / 2)
+    spare_rate = sync + max(control - min_control_rate, 0.0)
     shifted_rate = min(max(ESCALATION_SHARE * entitlement.rate - escalation, 0.0), spare_rate)
     control -= max(shifted_rate - sync, 0.0)
     escalation += shifted_rate - max(entitlement.control_rate - control, 0.0)
@@ -129,7 +136,7 @@ class AccessPlan:
     link_rates: dict[str, float]
     """What the own link of each home tower and guest allows."""
     guaranteed_rates: dict[str, float]
-    """What each home tower may use without credit. A guest may use GUEST_RATE_BYTES_PER_S."""
+    """What each home tower may use without credit. A guest may use GUEST_RATE_BYTES_PER_S, and no tower has less."""
     pool_rate: float
     """What the hub's machines grant as credit, in equal static shares. Zero unless the link is oversubscribed."""
     guest_pool_rate: float = 0.0
@@ -144,8 +151,12 @@ class AccessPlan:
 def plan_access_link(fleet: Fleet, hub: Hub) -> AccessPlan:
     """Raise InputError if a budget is too small to carry a tower's control traffic."""
     limits = build_tower_limits(fleet.links)
+
+    def compute_tower_rate(tower_id: str) -> float:
+        return min(compute_link_rate(fleet.get_tower_budget_mbps(tower_id), limits), MAX_TOWER_RATE_BYTES_PER_S)
+
     home_rates, guest_rates = (
-        {tower.id: compute_link_rate(fleet.get_tower_budget_mbps(tower.id), limits) for tower in towers}
+        {tower.id: compute_tower_rate(tower.id) for tower in towers}
         for towers in (fleet.towers_by_hub_id[hub.id], fleet.guests_by_hub_id[hub.id])
     )
     link_rates = home_rates | guest_rates
@@ -165,16 +176,29 @@ def plan_access_link(fleet: Fleet, hub: Hub) -> AccessPlan:
     exclusive_rate = compute_link_rate(access_mbps, limits, len(home_rates))
     is_oversubscribed = round(sum(home_rates.values())) > round(exclusive_rate)
     max_rate = exclusive_rate / len(home_rates) if is_oversubscribed else exclusive_rate
-    entitled_rates = {tower_id: min(rate, max_rate) for tower_id, rate in home_rates.items()}
-    kept_share = min((1 - GUEST_ACCESS_SHARE) * access_rate / max(sum(entitled_rates.values()), 1), 1)
-    guaranteed = {tower_id: kept_share * rate for tower_id, rate in entitled_rates.items()}
-    burst_s = LENDING_BURST_S * (1 - kept_share)
-    entitlements = {
-        key: Entitlement(rate, int(burst_s * rate), not is_oversubscribed)
-        for key, rate in entitled_rates.items()
-        if guest_rates
-    }
+    exclusive_rates = {tower_id: min(rate, max_rate) for tower_id, rate in home_rates.items()}
+    entitled_rates = _scale_rates(exclusive_rates, MAX_ENTITLEMENT_RATIO * access_rate)
+    guaranteed = _scale_rates(entitled_rates, (1 - GUEST_ACCESS_SHARE) * access_rate)
+    lent_rates = {tower_id: rate - guaranteed[tower_id] for tower_id, rate in entitled_rates.items()}
     guest_pool_rate = min(access_rate - sum(guaranteed.values()), sum(guest_rates.values()))
     if is_oversubscribed:
-        guaranteed = {key: min(rate, GUARANTEED_ACCESS_SHARE * equal_rate) for key, rate in home_rates.items()}
+        max_rate = max(GUARANTEED_ACCESS_SHARE * equal_rate, GUEST_RATE_BYTES_PER_S)
+        guaranteed = {tower_id: min(rate, max_rate) for tower_id, rate in home_rates.items()}
+
+    def compute_burst_bytes(tower_id: str) -> int:
+        max_bytes = MAX_BURST_COST_SHARE * guaranteed[tower_id] * BUDGET_WINDOW_S
+        return int(min(LENDING_BURST_S * lent_rates[tower_id], max_bytes))
+
+    entitlements = {
+        tower_id: Entitlement(rate, compute_burst_bytes(tower_id), not is_oversubscribed)
+        for tower_id, rate in entitled_rates.items()
+        if guest_rates
+    }
     return AccessPlan(link_rates, guaranteed, access_rate - sum(guaranteed.values()), guest_pool_rate, entitlements)
+
+
+def _scale_rates(rates: dict[str, float], max_total_rate: float) -> dict[str, float]:
+    """Reduce the part of each rate above GUEST_RATE_BYTES_PER_S by one factor, until the sum fits `max_total_rate`."""
+    min_total_rate = len(rates) * GUEST_RATE_BYTES_PER_S
+    factor = min((max_total_rate - min_total_rate) / max(sum(rates.values()) - min_total_rate, 1), 1)
+    return {key: rate - (1 - factor) * (rate - GUEST_RATE_BYTES_PER_S) for key, rate in rates.items()}

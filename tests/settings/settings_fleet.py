@@ -52,12 +52,24 @@ def build_fleet(trial_s, standby_hub=True, hub_ids=("east", "west")):
     )
 
 
+class CurrentOffers:
+    """Replaces the generation polls, which tell a tower the version that each running machine offers."""
+
+    def __init__(self, fleet):
+        self._fleet = fleet
+
+    def get(self, machine_id, default):
+        is_running = machine_id in self._fleet._tasks
+        return self._fleet.contexts[machine_id].offered_settings_version if is_running else default
+
+
 class SettingsFleet:
     def __init__(self, directory):
         self.directory = directory
         self.fleet_path = directory / "fleet.toml"
         self.contexts, self.stores, self.statuses, self._tasks = {}, {}, {}, {}
         self.syncs = {}
+        self.offers = CurrentOffers(self)
         self.is_core_recovered = self.has_hub_quorum = True
         self.confirmed_versions = []
 
@@ -112,7 +124,7 @@ class SettingsFleet:
     async def _run_node(self, context, store):
         router, credentials = Router(), store.credentials
         if store.role is Role.TOWER:
-            context.offered_settings_version = 1 << 30  # There are no generation polls to carry the version.
+            context.settings_offers = self.offers
             link = TowerLink(context, credentials)
             await run_components(
                 context, link, TowerTelemetry(context, link), SettingsSync(context, link, router, store)

@@ -130,7 +130,7 @@ async def test_long_intervals_can_be_corrected(tmp_path):
             result = await fleet.push()
             assert (result.version, result.confirmed_count) == (version, 11)
             for tower_id in ("mobile", "fixed"):
-                fleet.contexts[tower_id].offered_settings_version = version  # The next generation poll is in 1000 s.
+                fleet.contexts[tower_id].settings_offers = {}  # The next generation poll is in 1000 s.
 
 
 async def test_a_hub_that_loses_the_core_reverts_without_the_operator(tmp_path):

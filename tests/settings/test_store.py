@@ -84,8 +84,7 @@ def test_revoked_towers_do_not_enlarge_the_settings_of_towers(tmp_path, monkeypa
     fleet = replace(FLEET, revoked_certificates=frozenset(f"{random.getrandbits(159):x}" for _ in range(20_000)))
     create_deployment(tmp_path, FLEET)
     with open_deployment(tmp_path / "fleet.toml") as deployment:
-        with pytest.raises(InputError, match="20,000 serial numbers that this deployment directory has not issued"):
-            build_packages(deployment, fleet, 1, {})
+        assert len(build_packages(deployment, fleet, 1, {})[0].forwarded[0].body) > 400_000
         monkeypatch.setattr(deployment, "get_holder_ids", lambda: dict.fromkeys(fleet.revoked_certificates, "removed"))
         assert len(build_packages(deployment, fleet, 1, {})[0].forwarded[0].body) < 2000
 

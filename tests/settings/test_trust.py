@@ -181,7 +181,7 @@ def test_a_restart_confirms_no_settings_that_cut_a_machine_off(deployment, packa
 
     async def run_machine():
         await run_process(restart_s - package_s, package_s)
-        assert await run_process(200) == (LINKS if restart_s == 25 else FLEET.links)
+        assert await run_process(200) == FLEET.links
 
     VirtualLoop(0).run_coroutine(run_machine())
 

@@ -1,22 +1,26 @@
 """Builds the signed settings of the core, of each hub's machines and of each hub's towers."""
 
 from collections import defaultdict
-from collections.abc import Sequence, Set
+from collections.abc import Collection, Sequence, Set
 from datetime import timedelta
 
+import msgspec
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
 from cellcascade.admin.deployment import Deployment, extract_hub_part
 from cellcascade.config.fleet import Fleet, Hub, Role, Tower
-from cellcascade.errors import InputError
-from cellcascade.link.datagram.frames import MAX_MESSAGE_BYTES
+from cellcascade.generation.transfer import PeerSource
+from cellcascade.link.budget.buckets import BYTES_PER_S_PER_MBPS, TrafficClass, compute_link_rate
+from cellcascade.link.budget.http_budget import compute_share_mbps
+from cellcascade.link.budget.tower_budget import build_tower_limits
+from cellcascade.link.datagram.frames import CHUNK_BYTES
 from cellcascade.link.identity.credentials import OPERATOR_UNITS, format_serial
 from cellcascade.settings.encoding import encode_fleet, sign_settings
 from cellcascade.settings.messages import IssuedCertificate, Package, Settings
 
-_MAX_TOWER_BODY_BYTES = MAX_MESSAGE_BYTES - 4096
-"""The message also has the signatures and the tower's certificate."""
+_HUB_FETCH_SHARE = 0.25
+"""The share of a hub machine's core budget that its settings get beside a model's download."""
 _EXPIRY_TOLERANCE = timedelta(hours=1)
 """A record's expiry precedes that of its certificate by the duration of the command that issued it."""
 
@@ -102,14 +106,7 @@ def build_packages(
         hub_ids &= fleet.hubs_by_id.keys()
         peer_ids = {None, *(machine.id for hub_id in hub_ids for machine in fleet.hubs_by_id[hub_id].machines)}
         serials = frozenset(serial for serial in revoked if holder_ids.get(serial) in peer_ids)
-        package = build_package(hub, tower_ids, serials)
-        if len(package.body) > _MAX_TOWER_BODY_BYTES:
-            raise InputError(
-                f"the settings of the towers of {hub.id} have {len(package.body):,} bytes; the limit is "
-                f"{_MAX_TOWER_BODY_BYTES:,}. revoked_certificates lists {len(revoked - holder_ids.keys()):,} serial "
-                "numbers that this deployment directory has not issued"
-            )
-        return package
+        return build_package(hub, tower_ids, serials)
 
     def build_hub_package(hub: Hub) -> Package:
         """A hub also forwards the packages of its guests, which name their home hubs as scope."""
@@ -128,6 +125,24 @@ def build_packages(
         and (record.role in (Role.CORE, *OPERATOR_UNITS) or record.serial not in revoked)
     ]
     return [*map(build_hub_package, fleet.hubs), build_package(None, list(fleet.cores_by_id), revoked, core_records)]
+
+
+def estimate_fetch_s(fleet: Fleet, node_ids: Collection[str], packages: Sequence[Package]) -> float:
+    """Return how long the slowest hub machine and then the slowest tower of `node_ids` need for `packages`.
+
+    A tower's package waits behind the chunks of a download. While escalations fill its link, both get only the share
+    of sync.
+    """
+    fetch_s, hub_packages = 0.0, packages[:-1]
+    if shares_mbps := [compute_share_mbps(fleet, key) for key in node_ids if key in fleet.machines_by_id]:
+        size_bytes = max(len(msgspec.msgpack.encode(package)) for package in hub_packages)
+        fetch_s += size_bytes / (_HUB_FETCH_SHARE * min(shares_mbps) * BYTES_PER_S_PER_MBPS)
+    if budgets_mbps := [fleet.get_tower_budget_mbps(key) for key in node_ids if key in fleet.towers_by_id]:
+        size_bytes = max((len(item.body) for package in hub_packages for item in package.forwarded), default=0)
+        limits = build_tower_limits(fleet.links)
+        rate = limits[TrafficClass.SYNC].rate_share * compute_link_rate(min(budgets_mbps), limits)
+        fetch_s += (PeerSource.pipeline_depth + 1) * max(size_bytes, CHUNK_BYTES) / rate
+    return fetch_s
 
 
 def _build_part(fleet: Fleet, hub: Hub, moving_towers: list[Tower]) -> Fleet:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from cellcascade.admin.core_calls import call_majority, call_nodes, format_errors
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.admin.deployment import Deployment
-from cellcascade.admin.packages import build_packages
+from cellcascade.admin.packages import build_packages, estimate_fetch_s
 from cellcascade.admin.pull import read_pushed_certificates, verify_core_package
 from cellcascade.admin.push_state import STATE_FILE, OpenPush, PushState, check_directory, list_moves
 from cellcascade.admin.tower_changes import plan_hub_move
@@ -21,15 +21,11 @@ from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.quorum import get_hub_sets, has_write_quorum
-from cellcascade.generation.transfer import PeerSource
-from cellcascade.link.budget.buckets import TrafficClass, compute_link_rate
-from cellcascade.link.budget.tower_budget import build_tower_limits
-from cellcascade.link.datagram.frames import CHUNK_BYTES
 from cellcascade.link.identity.keyring import encode_signing_key
 from cellcascade.link.rpc import CallError, Empty, RejectedError, Transport, UnreachableError
 from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_fleet, encode_fleet
-from cellcascade.settings.messages import CoreSettings, Settings
+from cellcascade.settings.messages import CoreSettings, Package, Settings
 from cellcascade.settings.revert import revert_fleet
 
 PROGRESS_INTERVAL_S = 0.25
@@ -114,8 +110,9 @@ class Push:
         self._check_replaced_hubs(core_fleet)
         lost_ids = await self._distribute_fleet(deployment.fleet, previous, open_push.awaited_ids)
         reverted = revert_fleet(previous, deployment.fleet, self._replaced_ids)
-        causes = self._describe_nodes(lost_ids)
-        if is_reverted := bool(lost_ids) and reverted != deployment.fleet:
+        cut_off_ids = lost_ids - {key for key, node in self._progress.items() if node.is_unstored}
+        causes = self._describe_nodes(cut_off_ids)
+        if is_reverted := bool(cut_off_ids) and reverted != deployment.fleet:
             await self._send_revert(reverted)
         state.open_push = None
         deployment.write_state(STATE_FILE, state)
@@ -282,7 +279,16 @@ class Push:
             unrecorded_ids = deployment.list_unrecorded_ids(certificates)
         check_directory(deployment, self._state, version, candidates, unrecorded_ids)
         self._version = max(self._version, version, *self._state.push_ids)
+        await self._wait_for_first_reports(max(response.report_delay_s for response, _ in results))
         return newest
+
+    async def _wait_for_first_reports(self, timeout_s: float) -> None:
+        """A running node that has not reported to a restarted site would count as disconnected, and not be awaited."""
+        loop, node_ids = asyncio.get_running_loop(), self._deployment.list_unrevoked_node_ids()
+        deadline_s = loop.time() + timeout_s
+        while loop.time() < deadline_s and not node_ids <= self._progress.keys():
+            await asyncio.sleep(PROGRESS_INTERVAL_S)
+            await self._read_progress()
 
     async def _check_removed_hubs(self, previous: Fleet) -> None:
         """Raise InputError if the push removes two machines of a hub that may hold acknowledged, unfolded deltas."""
@@ -408,9 +414,9 @@ class Push:
         loop, state = asyncio.get_running_loop(), self._state
         remaining_ids = awaited_ids = {*self._progress, *earlier_ids} & (self._member_ids - self._replaced_ids)
         awaited_counts = Counter(map(fleet.get_role, awaited_ids))
-        await self._send_fleet(fleet)
+        packages = await self._send_fleet(fleet)
         report_interval_s = max(previous.telemetry.report_interval_s, fleet.telemetry.report_interval_s)
-        fetch_s = _estimate_fetch_s(previous, awaited_ids)
+        fetch_s = estimate_fetch_s(previous, awaited_ids, packages)
         timeout_s = max(previous.distribution.settings_trial_s, fetch_s) + 2 * report_interval_s
         deadline_s = loop.time() + timeout_s
         while remaining_ids and loop.time() < deadline_s:
@@ -430,7 +436,7 @@ class Push:
         self._deployment.write_state(STATE_FILE, state)
         return remaining_ids
 
-    async def _send_fleet(self, fleet: Fleet) -> None:
+    async def _send_fleet(self, fleet: Fleet) -> list[Package]:
         deployment, state = self._deployment, self._state
         self._version += 1
         push_id = state.push_ids[self._version] = secrets.token_hex(16)
@@ -464,6 +470,7 @@ class Push:
         state.push_ids, state.unstored_counts = {self._version: push_id}, {}
         state.sent_fleet = encode_fleet(replace(fleet, settings_version=self._version))
         deployment.write_state(STATE_FILE, state)
+        return packages
 
     async def _send_signing_key(self) -> None:
         """The private key goes only over the operator's own connections to the sites."""
@@ -537,19 +544,6 @@ def _check_kept_nodes(previous: Fleet, fleet: Fleet) -> None:
                 f"nothing was sent: {node_id} is {old}, and cannot become {new}. Add the hub or node under new IDs, "
                 "and remove the old one"
             )
-
-
-def _estimate_fetch_s(fleet: Fleet, node_ids: Collection[str]) -> float:
-    """Return how long the slowest tower of `node_ids` needs for its settings, behind the chunks of a download.
-
-    While escalations fill its link, these get only the share of sync.
-    """
-    budgets_mbps = [fleet.get_tower_budget_mbps(key) for key in node_ids if key in fleet.towers_by_id]
-    if not budgets_mbps:
-        return 0.0
-    limits = build_tower_limits(fleet.links)
-    rate = limits[TrafficClass.SYNC].rate_share * compute_link_rate(min(budgets_mbps), limits)
-    return (PeerSource.pipeline_depth + 1) * CHUNK_BYTES / rate
 
 
 def _has_majority(hub: Hub, machine_ids: Collection[str]) -> bool:

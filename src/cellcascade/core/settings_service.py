@@ -8,7 +8,7 @@ from collections.abc import Callable
 from cellcascade.config.fleet import Role
 from cellcascade.core.audit import log_command
 from cellcascade.core.confirmed_versions import ConfirmedVersions
-from cellcascade.core.fleet_status import FleetStatus
+from cellcascade.core.fleet_status import DISCONNECT_INTERVAL_COUNT, FleetStatus
 from cellcascade.link.identity.keyring import decode_signing_key, derive_verify_key
 from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
@@ -16,7 +16,7 @@ from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_settings, encode_fleet
 from cellcascade.settings.messages import CORE_SCOPE, NodeProgress, Package, Settings, VersionQuery
 from cellcascade.settings.statements import StatementService
-from cellcascade.settings.store import PROBLEM_CONDITIONS, SettingsStore
+from cellcascade.settings.store import PROBLEM_CONDITIONS, UNSTORED_CONDITION, SettingsStore
 from cellcascade.settings.sync import SettingsSync
 from cellcascade.storage.file_disk import FileDisk
 from cellcascade.storage.record_file import read_record, write_record
@@ -144,8 +144,7 @@ class CoreSettingsService(SettingsSync):
                 await self._store.adopt_trust(settings)
                 self._adopted_version = settings.version
 
-    async def _poll_source(self, source_id: str) -> None:
-        await super()._poll_source(source_id)
+    async def _handle_source(self, source_id: str) -> None:
         await self._statements.forward_statement(source_id)
 
     async def _maintain_store(self) -> None:
@@ -179,7 +178,7 @@ class CoreSettingsService(SettingsSync):
                 "another copy of the deployment directory; run `cellcascade fleet pull`, and repeat the change"
             )
         if settings.hub_id is None:
-            if problem := self._context.conditions.get("settings_not_stored"):
+            if problem := self._context.conditions.get(UNSTORED_CONDITION):
                 raise RetryLaterError(problem)
             version = self._store.get_version()
             log_command(self._context.log, peer.node_id, "push", version=version)
@@ -201,20 +200,26 @@ class CoreSettingsService(SettingsSync):
         return Empty()
 
     async def _get_core_settings(self, peer: Peer, request: Empty) -> messages.CoreSettings:
-        newest = self._get_newest_package()
+        newest, fleet = self._get_newest_package(), self._context.fleet
+        report_time = self._start_time + DISCONNECT_INTERVAL_COUNT * fleet.telemetry.report_interval_s
+        is_awaiting = self._context.node_id in fleet.site_ids and (
+            len(self._fleet_status.get_known_nodes()) < len(fleet.node_ids)
+        )
         return messages.CoreSettings(
             self._get_newest_version(),
-            encode_fleet(self._context.fleet),
+            encode_fleet(fleet),
             Package(newest.body, newest.signatures) if newest else None,
             self._store.get_adopted_serials(),
             self._statements.nonce,
+            max(report_time - asyncio.get_running_loop().time(), 0.0) if is_awaiting else 0.0,
         )
 
     async def _get_progress(self, peer: Peer, request: Empty) -> dict[str, NodeProgress]:
         progress = {}
         for node_id, reports in self._fleet_status.get_connected_nodes().items():
-            problems = filter(None, map(reports.newest.conditions.get, PROBLEM_CONDITIONS))
-            progress[node_id] = NodeProgress(reports.settings_version, next(problems, None))
+            conditions = reports.newest.conditions
+            name = next((name for name in PROBLEM_CONDITIONS if name in conditions), "")
+            progress[node_id] = NodeProgress(reports.settings_version, conditions.get(name), name == UNSTORED_CONDITION)
         return progress
 
     async def _get_reported_versions(self, peer: Peer, request: Empty) -> dict[str, int]:

@@ -32,17 +32,19 @@ class NodeContext:
     get_unix_time_s: Callable[[], float] = time.time
     """The wall clock, which may be wrong. The simulator replaces it."""
     settings_version: int = 0
-    """The version of the signed settings in `fleet`; 0 while the node runs its own fleet file."""
+    """The newest version of signed settings that has passed its trial and is stored; 0 without one."""
     has_reverted_settings: bool = False
     """If set, `fleet` has the `settings_version` of the newest settings, but the placements of the confirmed ones."""
     has_reverted_move: bool = False
     """Whether a tower has returned to its former hubs, because a move has failed its trial."""
     offered_settings_version: int = 0
-    """The version of the signed settings that a hub machine offers to towers, or that a tower has been offered."""
+    """The version of the signed settings that a hub machine offers to towers."""
+    settings_offers: dict[str, int] = field(default_factory=dict)
+    """On a tower, the `offered_settings_version` of each machine of its two hubs that answered its last poll."""
     is_parent_standby: bool = False
     """Whether a tower takes releases and settings from its standby hub, and reports to it."""
     is_parent_responsive: bool = True
-    """Whether the parent answers a tower's generation polls, which carry `offered_settings_version`."""
+    """Whether the parent answers a tower's generation polls, which carry `settings_offers`."""
     revocations_version: int = 0
     """The highest version of signed settings whose revocations are in `fleet`, even if the node has reverted it."""
     unlisted_hub_ids: frozenset[str] = frozenset()

@@ -13,6 +13,8 @@ from cellcascade.link.rpc import Empty, Method, OperatorRole, Priority
 
 CORE_SCOPE = "_core"
 """A scope names the readers of a package: the core nodes, or, by its ID, one hub. No hub ID has an underscore."""
+MAX_PACKAGE_BYTES = 64 << 20
+"""The limit of an operator's call. One million revoked certificates need 42 MB."""
 MAX_DRAINED_AGE_S = 20.0
 """The age limit of a report in LIST_DRAINED_MACHINES. A hub machine polls each site at least every 9 s."""
 REVOCATIONS_UNCONFIRMED = (
@@ -64,7 +66,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     issued: list[IssuedCertificate] = []
     """For `fleet pull`. A hub's machines get the records of that hub's nodes, and the core those of other holders."""
     moving_ids: frozenset[str] = frozenset()
-    """The towers that get a new hub or standby. A hub passes them these settings once two machines have confirmed."""
+    """The towers that get a new hub or standby. A hub passes them these settings once the move is recorded."""
     issued_restricted: list[IssuedCertificate] = []
     """Like `issued`, for viewers and publishers. A core of release 0.4.3 could not decode them in that field."""
     standby_trial_ids: frozenset[str] = frozenset()
@@ -111,6 +113,8 @@ class CoreSettings(msgspec.Struct, frozen=True):
     """The revocations in `fleet` that came from other settings than its addresses."""
     nonce: str = ""
     """As from GET_NONCE. The command of release 0.4.3 takes a node without one for an older release."""
+    report_delay_s: float = 0.0
+    """After a start of the node, the remaining time in which a running node may not have reported yet."""
 
 
 class VersionQuery(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -122,8 +126,10 @@ class VersionQuery(msgspec.Struct, frozen=True, omit_defaults=True):
 
 class NodeProgress(msgspec.Struct, frozen=True, array_like=True):
     version: int
-    """The newest version that has passed its trial on the node."""
+    """The newest version that has passed its trial on the node, and that the node has stored."""
     problem: str | None
+    is_unstored: bool = False
+    """Whether the node runs the settings that it has received, but cannot store them, and so confirms none."""
 
 
 LIST_SETTINGS = Method("settings.list.v1", VersionQuery, dict[str, int], tuple(Role))

@@ -8,6 +8,7 @@ import asyncio
 from cellcascade.config.fleet import Role
 from cellcascade.link.rpc import Peer, RejectedError, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
+from cellcascade.settings.chunks import READ_CHUNK, read_large_response
 from cellcascade.settings.messages import LIST_SETTINGS, READ_SETTINGS, READ_TOWER_SETTINGS, Package
 
 REFERRAL_LIFETIME_S = 60.0
@@ -36,7 +37,7 @@ class Referrals:
         while self._requested_ids and len(self._packages) < MAX_REFERRAL_COUNT:
             tower_id = self._requested_ids.pop()
             try:
-                package = await self._transport.call_method(site_id, READ_TOWER_SETTINGS, tower_id)
+                package = await read_large_response(self._transport, site_id, READ_TOWER_SETTINGS, tower_id)
             except RejectedError:
                 continue
             self._packages[tower_id] = loop.time() + REFERRAL_LIFETIME_S, package
@@ -49,5 +50,5 @@ class Referrals:
 
     def _check_caller(self, peer: Peer, method_name: str) -> None:
         is_unlisted = peer.role is Role.TOWER and peer.node_id not in self._context.fleet.towers_by_id
-        if is_unlisted and method_name not in (LIST_SETTINGS.name, READ_SETTINGS.name):
+        if is_unlisted and method_name not in (LIST_SETTINGS.name, READ_SETTINGS.name, READ_CHUNK.name):
             raise RetryLaterError(f"the settings of {self._context.node_id} list no tower with ID {peer.node_id}")

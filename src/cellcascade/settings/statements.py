@@ -11,6 +11,7 @@ from collections.abc import Callable
 from cellcascade.config.fleet import Role
 from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
+from cellcascade.settings.chunks import send_large_request
 from cellcascade.settings.encoding import verify_statement
 from cellcascade.settings.messages import GET_NONCE, REVOCATIONS_UNCONFIRMED, WRITE_REVOCATIONS, Package
 from cellcascade.settings.store import SettingsStore
@@ -51,7 +52,7 @@ class StatementService:
         informed_ids = self._informed_ids  # A statement that arrives during the call replaces the set.
         if self._package and core_id not in informed_ids:
             with contextlib.suppress(RejectedError):  # Its authority is retired, so later settings supersede it.
-                await self._transport.call_method(core_id, WRITE_REVOCATIONS, self._package)
+                await send_large_request(self._transport, core_id, WRITE_REVOCATIONS, self._package)
             informed_ids.add(core_id)
 
     def _check_caller(self, peer: Peer, method_name: str) -> None:

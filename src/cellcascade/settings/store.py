@@ -25,7 +25,9 @@ from cellcascade.storage.file_disk import FileDisk
 from cellcascade.storage.record_file import read_record, write_record
 
 STATE_FILE = "settings"
-PROBLEM_CONDITIONS = ("settings_reverted", "settings_not_stored", "certificate_not_installed")
+FETCH_CONDITION = "settings_fetch_failed"
+UNSTORED_CONDITION = "settings_not_stored"
+PROBLEM_CONDITIONS = ("settings_reverted", FETCH_CONDITION, UNSTORED_CONDITION, "certificate_not_installed")
 LISTENER_SETTINGS = ("host", "port", "http_host", "http_port", "worker_count")
 START_UP_SETTINGS = {
     Role.TOWER: (("links", "budget_per_direction"), ("links", "mtu_bytes")),
@@ -42,11 +44,16 @@ class _StoredState(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
     awaited_roles: frozenset[Role] = frozenset()
     revert_reason: str | None = "the node has no record of their trial"
-    """Why `newest` last failed its trial. The default applies to the files of earlier releases."""
+    """Why `newest` is reverted; None during its trial. The default applies to the files of earlier releases."""
+    interruption_count: int = 0
+    """The number of earlier trials of `newest` during which the process ended."""
 
 
 class SettingsStore:
-    """The only writer of `context.fleet` and `context.settings_version`."""
+    """The only writer of `context.fleet` and `context.settings_version`.
+
+    Invariant: a process starts with settings that have passed their trial, and confirms none that it has not stored.
+    """
 
     def __init__(self, context: NodeContext, credentials: Credentials, check_fleet: Callable[[Fleet], None]) -> None:
         """`context.fleet` must be the fleet file. `check_fleet` raises InputError for a fleet that cannot run."""
@@ -71,6 +78,7 @@ class SettingsStore:
         self.package = state.newest if state else None
         self._newest = decode_settings(state.newest) if state else None
         self._confirmed = state.confirmed if state else None
+        self._context.settings_version = self._get_stored_version()
         self._signed_version = 0
         self._signed_hub_ids: frozenset[str] = frozenset()
         self._trust_settings: Settings | None = None
@@ -79,11 +87,15 @@ class SettingsStore:
         self._revert_reason: str | None = None
         self.awaited_roles = state.awaited_roles if state else frozenset()
         """The roles that the next trial of the newest settings awaits, whichever were in contact before it."""
+        self.interruption_count = state.interruption_count if state else 0
+        if state and self.needs_trial():
+            self.interruption_count += state.revert_reason is None
+            self._revert_reason = state.revert_reason or "the process ended during their trial"
+            self._is_reverted = True
         if self._newest:
             self.restore_revocations(self._newest)
-        if state and state.revert_reason and self.needs_trial():
-            self._revert_reason = state.revert_reason
-            self._apply_revert(state.revert_reason)
+        if self._revert_reason:
+            self._apply_revert(self._revert_reason)
         self._update_context()
 
     def _read_record(self, name: str, record_type: type[RecordT]) -> RecordT | None:
@@ -108,7 +120,11 @@ class SettingsStore:
         return self._newest is not None and tower_id in self._newest.moving_ids
 
     def can_pass_trial_at_standby(self) -> bool:
-        return self._newest is not None and self._context.node_id in self._newest.standby_trial_ids
+        """That includes a tower whose home hub has only revoked machines."""
+        if self._newest is None or self.role is not Role.TOWER:
+            return False
+        home_ids = {machine.id for machine in self._context.fleet.get_hub(self._context.node_id).machines}
+        return self._context.node_id in self._newest.standby_trial_ids or home_ids <= self._newest.departing_ids
 
     def needs_trial(self) -> bool:
         return self.get_version() > (self._confirmed.version if self._confirmed else 0) and not self._is_reverted
@@ -139,7 +155,7 @@ class SettingsStore:
     ) -> None:
         """Apply the verified `settings`. Their revocations, keys and certificate are final; the rest is on trial."""
         self.package, self._newest, self._is_reverted, self._revert_reason = package, settings, False, None
-        self.awaited_roles = frozenset(awaited_roles)
+        self.awaited_roles, self.interruption_count = frozenset(awaited_roles), 0
         await self.adopt_trust(settings)
         self._context.log.emit_event("settings_applied", version=settings.version)
 
@@ -174,11 +190,10 @@ class SettingsStore:
         await self._save_state()
 
     async def confirm_settings(self) -> None:
+        """End the trial. If the write fails, the settings stay in effect, and a later write confirms them."""
         self._confirmed, self._revert_reason, self.awaited_roles = self._newest, None, frozenset()
-        await self._save_state()
-        self._update_context()
         self._context.set_condition("settings_reverted", None)
-        self._context.log.emit_event("settings_confirmed", version=self._context.settings_version)
+        await self._save_state()
 
     async def revert_settings(self, reason: str, missing_roles: Set[Role]) -> None:
         self._revert_reason, self.awaited_roles = reason, frozenset(missing_roles)
@@ -191,15 +206,17 @@ class SettingsStore:
         self._context.set_condition("settings_reverted", f"settings version {self.get_version()}: {reason}")
         self._context.log.emit_event("settings_reverted", "error", version=self.get_version(), reason=reason)
 
-    def repeat_trial(self) -> bool:
+    async def repeat_trial(self) -> bool:
         """Apply reverted settings again. Return whether there were any."""
         if was_reverted := self._is_reverted:
+            self._revert_reason = None
+            await self._save_state()
             self._is_reverted = False
             self._update_context()
         return was_reverted
 
     def has_unsaved_changes(self) -> bool:
-        has_problem = bool(self._context.conditions.keys() & {"settings_not_stored", "certificate_not_installed"})
+        has_problem = bool(self._context.conditions.keys() & {UNSTORED_CONDITION, "certificate_not_installed"})
         return has_problem or self._revocations != self._stored_revocations
 
     async def save_changes(self) -> None:
@@ -212,7 +229,14 @@ class SettingsStore:
             self._context.set_condition("certificate_not_installed", await asyncio.to_thread(self._write_files))
         except (OSError, ValueError) as error:  # ValueError: a credential file is being copied.
             problem = f"{error}; the daemon must be able to write to {self.credentials.directory}"
-        self._context.set_condition("settings_not_stored", problem)
+        self._context.set_condition(UNSTORED_CONDITION, problem)
+        if (version := self._get_stored_version()) > self._context.settings_version:
+            self._context.settings_version = version
+            self._context.log.emit_event("settings_confirmed", version=version)
+
+    def _get_stored_version(self) -> int:
+        confirmed = self._stored_state.confirmed if self._stored_state else None
+        return confirmed.version if confirmed else 0
 
     def _write_files(self) -> str | None:
         """Return why the certificate was not installed. The state is written last, so a crash repeats the rest."""
@@ -228,7 +252,9 @@ class SettingsStore:
             write_record(FileDisk(credentials.directory), REVOCATIONS_FILE, revocations)
             self._stored_revocations = revocations
         if self.package:
-            state = _StoredState(self.package, self._confirmed, 1, self.awaited_roles, self._revert_reason)
+            state = _StoredState(
+                self.package, self._confirmed, 1, self.awaited_roles, self._revert_reason, self.interruption_count
+            )
             if state != self._stored_state:
                 write_record(FileDisk(credentials.directory), STATE_FILE, state)
                 self._stored_state = state
@@ -260,7 +286,6 @@ class SettingsStore:
         )
         if merged != context.fleet:  # Components recompute their plans for each new object.
             context.set_fleet(merged)
-        context.settings_version = self._confirmed.version if self._confirmed else 0
         context.has_reverted_settings = self._is_reverted and self._file_fleet.settings_version < self.get_version()
         is_outdated = self.role is Role.CORE and self._signed_version > max(fleet.settings_version, self.get_version())
         context.unlisted_hub_ids = self._signed_hub_ids.difference(fleet.hubs_by_id) if is_outdated else frozenset()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 
 from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError
@@ -11,9 +12,19 @@ from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
-from cellcascade.settings.messages import LIST_SETTINGS, OFFER_SETTINGS, READ_SETTINGS, Package, Settings, VersionQuery
+from cellcascade.settings.chunks import add_chunk_handlers, read_large_response, send_large_request
+from cellcascade.settings.messages import (
+    LIST_SETTINGS,
+    OFFER_SETTINGS,
+    READ_SETTINGS,
+    READ_TOWER_SETTINGS,
+    WRITE_REVOCATIONS,
+    Package,
+    Settings,
+    VersionQuery,
+)
 from cellcascade.settings.referrals import Referrals
-from cellcascade.settings.store import SettingsStore
+from cellcascade.settings.store import FETCH_CONDITION, SettingsStore
 
 POLL_INTERVAL_COUNT = 2
 """A node checks for settings after this many of `distribution.poll_interval_s`."""
@@ -22,6 +33,11 @@ TOWER_SILENCE_POLL_COUNT = 5
 PEER_TIMEOUT_S = 0.5
 SETTLING_S = 1.0
 """Components follow a new fleet within this time. An earlier contact proves nothing about the new settings."""
+MAX_BACKOFF_EXPONENT = 10
+PARENT_LAG_TRIAL_SHARE = 0.25
+"""A tower gives its parent this share of `settings_trial_s` to supply a version that a machine has offered."""
+DIALED_ROLES = {Role.TOWER: {Role.HUB}, Role.HUB: {Role.HUB, Role.CORE}, Role.CORE: {Role.CORE}}
+"""By a node's role, the roles that it calls. Their incoming calls prove nothing about its own routes."""
 
 
 class SettingsSync:
@@ -31,8 +47,13 @@ class SettingsSync:
         self._context = context
         self._transport = transport
         self._store = store
-        self._contact_times = router.call_times
-        """When each node last called this one, or answered it."""
+        self._call_times = router.call_times
+        self._answer_times: dict[str, float] = {}
+        """When this node last sent a call that each node has answered."""
+        self._offer_time = math.inf
+        """Since when a machine has offered this tower newer settings."""
+        self._failed_fetches: dict[str, tuple[int, str]] = {}
+        """By scope, the version whose last fetch failed, and the cause."""
         self._start_time = asyncio.get_running_loop().time()
         self._install_lock = asyncio.Lock()
         self._installed = asyncio.Event()
@@ -43,6 +64,8 @@ class SettingsSync:
         self._referrals = Referrals(context, transport, router) if store.role is Role.HUB else None
         router.add_handler(LIST_SETTINGS, self._list_versions)
         router.add_handler(READ_SETTINGS, self._read_package)
+        large_methods = READ_SETTINGS, READ_TOWER_SETTINGS, OFFER_SETTINGS, WRITE_REVOCATIONS
+        add_chunk_handlers(router, {method.name for method in large_methods})
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -106,34 +129,45 @@ class SettingsSync:
             return [core.id for core in fleet.cores if core.id != node_id]
         machine_ids = [machine.id for machine in fleet.get_hub(node_id).machines if machine.id != node_id]
         if self._store.role is Role.TOWER:
-            if self._is_home_on_trial:
-                return machine_ids
-            if not self._context.is_parent_responsive and (standby := fleet.get_standby_hub(node_id)):
-                return machine_ids + [machine.id for machine in standby.machines]
-            return [machine.id for machine in self._context.get_parent_hub().machines]
+            return machine_ids if self._is_home_on_trial else self._list_tower_source_ids(machine_ids)
         return [*itertools.chain(*zip(itertools.cycle(fleet.site_ids), machine_ids))]
 
+    def _list_tower_source_ids(self, home_ids: list[str]) -> list[str]:
+        """Invariant: each machine of either hub that offers newer settings becomes a source, whatever the parent does.
+
+        A tower learns the offers from its generation polls, so it has no other source while those are frequent.
+        """
+        context, store, now_s = self._context, self._store, asyncio.get_running_loop().time()
+        distribution, standby = context.fleet.distribution, context.fleet.get_standby_hub(context.node_id)
+        all_ids = home_ids + [machine.id for machine in standby.machines] if standby else home_ids
+        parent_ids = [machine.id for machine in context.get_parent_hub().machines]
+        offering_ids = [key for key in all_ids if context.settings_offers.get(key, 0) > store.get_version()]
+        self._offer_time = min(self._offer_time, now_s) if offering_ids else math.inf
+        if now_s < self._offer_time + PARENT_LAG_TRIAL_SHARE * distribution.settings_trial_s:
+            offering_ids = [key for key in offering_ids if key in parent_ids]
+        if not context.is_parent_responsive:
+            return all_ids
+        has_rare_polls = TOWER_SILENCE_POLL_COUNT * distribution.poll_interval_s > distribution.settings_trial_s
+        if has_rare_polls or context.settings_version < store.get_version():
+            return list(dict.fromkeys(parent_ids + offering_ids))
+        return offering_ids
+
     async def _poll_sources(self) -> None:
-        """A tower learns the version from its generation polls, so it sends nothing here if those are frequent."""
         context, store = self._context, self._store
         failures = FailureLog(context.log, "settings_sync_failed")
         for poll_index in itertools.count(context.random.randrange(12)):
             interval_s = SETTLING_S / 4 if store.needs_trial() else self._get_interval_s()
             await asyncio.sleep(interval_s * context.random.uniform(0.9, 1.1))
             await self._maintain_store()
-            distribution = context.fleet.distribution
-            is_idle_tower = (
-                store.role is Role.TOWER
-                and context.is_parent_responsive
-                and context.settings_version >= max(store.get_version(), context.offered_settings_version)
-                and TOWER_SILENCE_POLL_COUNT * distribution.poll_interval_s <= distribution.settings_trial_s
-            )
-            if not is_idle_tower and (source_ids := self._list_source_ids()):
+            if source_ids := self._list_source_ids():
                 try:
-                    with contextlib.suppress(CallError):  # Other components report an unreachable peer.
-                        await self._poll_source(source_ids[poll_index % len(source_ids)])
+                    await self._poll_source(source_ids[poll_index % len(source_ids)])
                 except SYNC_ERRORS as error:
                     failures.record_failure(error)
+            problems = (
+                text for key, (version, text) in self._failed_fetches.items() if version > self._get_version(key)
+            )
+            context.set_condition(FETCH_CONDITION, next(problems, None))
 
     async def _maintain_store(self) -> None:
         if self._store.has_unsaved_changes():
@@ -150,19 +184,34 @@ class SettingsSync:
     async def _poll_source(self, source_id: str) -> None:
         send_time = asyncio.get_running_loop().time()
         timeout_s = self._context.fleet.distribution.poll_timeout_s * 2
-        versions = await self._transport.call_method(source_id, LIST_SETTINGS, self._build_query(), timeout_s)
-        self._contact_times[source_id] = send_time
+        try:
+            versions = await self._transport.call_method(source_id, LIST_SETTINGS, self._build_query(), timeout_s)
+        except CallError:  # Other components report an unreachable peer.
+            return
+        self._answer_times[source_id] = send_time
         errors = []
         for scope, version in versions.items():
             if version > self._get_version(scope):
                 try:
-                    await self._accept_package(await self._transport.call_method(source_id, READ_SETTINGS, scope))
-                except (InputError, OSError) as error:  # The packages of the other scopes may be valid.
+                    await self._fetch_package(source_id, scope)
+                except SYNC_ERRORS as error:  # The packages of the other scopes may be valid.
                     errors.append(error)
+                    self._failed_fetches[scope] = version, f"settings version {version} from {source_id}: {error}"
             elif version < self._get_version(scope) and self._is_site_of_hub(source_id) and self._store.package:
-                await self._transport.call_method(source_id, OFFER_SETTINGS, self._store.package)
+                await send_large_request(self._transport, source_id, OFFER_SETTINGS, self._store.package)
         if errors:
             raise errors[0]
+        await self._handle_source(source_id)
+
+    async def _fetch_package(self, source_id: str, scope: str) -> None:
+        package = await read_large_response(self._transport, source_id, READ_SETTINGS, scope)
+        self._answer_times[source_id] = asyncio.get_running_loop().time()  # The transfer may outlast a trial.
+        await self._accept_package(package)
+        self._failed_fetches.pop(scope, None)
+        self._offer_time = math.inf
+
+    async def _handle_source(self, source_id: str) -> None:
+        """Make the other calls to `source_id`, which has just answered."""
         if self._referrals and self._is_site_of_hub(source_id):
             await self._referrals.fetch_packages(source_id)
 
@@ -192,14 +241,14 @@ class SettingsSync:
         window_start_time = asyncio.get_running_loop().time() - fleet.distribution.settings_trial_s / 2
         return self._store.role is Role.HUB and any(
             Role.CORE in self._store.awaited_roles
-            or self._contact_times.get(site_id, self._start_time) >= window_start_time
+            or self._answer_times.get(site_id, self._start_time) >= window_start_time
             for site_id in set(fleet.site_ids) - settings.departing_ids
         )
 
     async def _run_trials(self) -> None:
         """Repeat a failed trial, because an outage may have failed it. Back off while the old settings work."""
         loop, context, store = asyncio.get_running_loop(), self._context, self._store
-        backoff_factor = 1
+        backoff_factor = 2 ** min(max(store.interruption_count - 1, 0), MAX_BACKOFF_EXPONENT)
         while True:
             trial_s = context.fleet.distribution.settings_trial_s  # Settings on trial cannot extend their own trial.
             rehome_count = self._get_rehome_count()
@@ -212,13 +261,17 @@ class SettingsSync:
                 is_suspect = version == store.get_version() and store.awaited_roles <= self._list_contact_roles(
                     start_time
                 )
-                backoff_factor = 2 * backoff_factor if store.repeat_trial() and is_suspect else 1
+                backoff_factor = 2 * backoff_factor if await self._repeat_trial() and is_suspect else 1
             # Release 0.4.3 reverts a move with a lower count. That may return the tower to a lost hub.
             needs_home = not context.is_parent_standby and self._get_rehome_count() >= rehome_count
             while store.needs_trial():
                 self._is_home_on_trial = needs_home and not store.can_pass_trial_at_standby()
                 await self._run_trial(trial_s)
             self._is_home_on_trial = False
+
+    async def _repeat_trial(self) -> bool:
+        async with self._install_lock:
+            return await self._store.repeat_trial()
 
     def _get_rehome_count(self) -> int:
         tower = self._context.fleet.towers_by_id.get(self._context.node_id)
@@ -249,5 +302,7 @@ class SettingsSync:
     def _list_contact_roles(self, since_time: float) -> set[Role]:
         """Nodes that the settings remove or revoke are expected to lose contact."""
         fleet, excluded_ids = self._context.fleet, self._store.get_departing_ids()
-        node_ids = [node_id for node_id, time in self._contact_times.items() if time >= since_time]
+        dialed_roles = DIALED_ROLES.get(self._store.role or Role.OPERATOR, ())
+        times = {key: time for key, time in self._call_times.items() if fleet.get_role(key) not in dialed_roles}
+        node_ids = [node_id for node_id, time in (times | self._answer_times).items() if time >= since_time]
         return {role for node_id in node_ids if node_id not in excluded_ids and (role := fleet.get_role(node_id))}

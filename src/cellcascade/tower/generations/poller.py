@@ -158,17 +158,19 @@ class HubPoller:
         activation, placement = self._recorder.build_activation(state.get_active()), self._get_placement()
         poll = state.build_poll(activation, hold_s, takes_release, sends_manifest=machine_id in self._asking_ids)
         timeout_s = hold_s + context.fleet.distribution.poll_timeout_s
+        status = None
         try:
             status = await self._transport.call_method(machine_id, WATCH_HUB if hold_s else POLL_HUB, poll, timeout_s)
             if status.is_release_deferred:
                 poll = replace(poll, hold_ms=0, defers_large_release=False)
                 status = await self._transport.call_method(machine_id, FETCH_RELEASE, poll, FETCH_TIMEOUT_S)
             (self._asking_ids.add if status.needs_manifest else self._asking_ids.discard)(machine_id)
-            if hub is self._hubs.get_parent():
-                context.offered_settings_version = status.settings_version
+            context.settings_offers[machine_id] = status.settings_version
             if status.release and takes_release:
                 await self._adopt_release(machine_id, status.release)
         except SYNC_ERRORS as error:
+            if status is None:
+                context.settings_offers.pop(machine_id, None)
             hub.responsive_ids.discard(machine_id)
             hub.unreachable_ids.add(machine_id)
             if hub is self._hubs.home and hub.unreachable_ids.issuperset(hub.machine_ids):

@@ -177,9 +177,11 @@ static inline bool cc_parse_input_(cc_client *client) {
     return true;
 }
 
-/* After a fork, the socket and the queued output belong to the parent process. */
+/* After a fork, the socket, the queued output and the pending requests belong to the parent process. */
 static inline void cc_close_inherited_connection_(cc_client *client) {
-    if (client->descriptor_ >= 0 && client->process_id_ != getpid()) cc_close_connection(client);
+    if (client->process_id_ == getpid()) return;
+    cc_close_connection(client);
+    memset(client->slots_, 0, sizeof client->slots_);
 }
 
 static inline void cc_receive_input_(cc_client *client) {
@@ -283,8 +285,8 @@ static inline enum cc_error cc_submit_request(cc_client *client, uint8_t decisio
                                               uint16_t feature_count, int64_t issued_ns, uint64_t *request_id) {
     int64_t now_ns = cc_get_time_ns();
     size_t index = 0;
-    while (index < CC_MAX_PENDING_REQUESTS && client->slots_[index].request_id) index++;
     if (!cc_ensure_connection_(client)) return CC_ERROR_CONNECTION;
+    while (index < CC_MAX_PENDING_REQUESTS && client->slots_[index].request_id) index++;
     if (index == CC_MAX_PENDING_REQUESTS || !cc_begin_frame_(client, CC_REQUESTS_, feature_count, 20 + 4u * feature_count))
         return CC_ERROR_BUFFER_FULL;
     *request_id = ++client->sequence_ * CC_MAX_PENDING_REQUESTS + index;

@@ -9,14 +9,16 @@ enum { FEATURE_COUNT = 8, ROW_COUNT = 100 };
 static cc_client client;
 static float features[ROW_COUNT * FEATURE_COUNT];
 
-/* The child makes a call while a request of the parent is pending. */
+/* The child makes a call while a request of the parent is pending, and must not get its result. */
 static int request_across_fork(void) {
     uint64_t request_id;
     cc_decision decision;
     struct pollfd descriptor;
     int status;
     if (cc_submit_request(&client, CC_HANDOFF, features, FEATURE_COUNT, 0, &request_id)) return 1;
-    if (!fork()) return (int)cc_request_decision(&client, CC_HANDOFF, features, FEATURE_COUNT, 0, &decision);
+    if (!fork())
+        return cc_take_decision(&client, &decision) ||
+               cc_request_decision(&client, CC_HANDOFF, features, FEATURE_COUNT, 0, &decision);
     if (wait(&status) < 0 || status) return 1;
     while (!cc_take_decision(&client, &decision)) poll(&descriptor, 1, cc_prepare_poll(&client, &descriptor));
     return decision.error;

@@ -324,3 +324,14 @@ def test_history_covers_the_columns_beyond_an_encoded_profile_and_accepts_a_chan
     assert not add_profiles(0, 0, 20)
     assert add_profiles(2, 2000, 50) == {299}
     assert not add_profiles(2, 2000 + ACCEPTANCE_TIME_S, 10 + HOLD_PROFILE_COUNT)
+
+
+@pytest.mark.parametrize(("hour", "expected"), [(0, set()), (-12, {1})])
+def test_hour_of_the_day_may_step_within_the_range_of_the_calibration_rows(hour, expected):
+    random = np.random.default_rng(0)
+    detector = DriftDetector(
+        profiles.compute_profile(set_value(1, random.integers(0, 24, (2000, 1)))(draw_features(random, 2000)))
+    )
+    for index, value in enumerate([23] * 20 + [hour] * 3):
+        detector.add_profile(profiles.compute_profile(set_value(1, value)(draw_features(random))), 60 * index)
+    assert {finding.column for finding in detector.list_findings()} == expected

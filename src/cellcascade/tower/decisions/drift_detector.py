@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cellcascade.model import input_profile as profiles
-from cellcascade.model.input_profile import HIGH, LOW, MEDIAN, ColumnValues, Mask, Profile, Reference
+from cellcascade.model.input_profile import HIGH, HIGHEST, LOW, LOWEST, MEDIAN, ColumnValues, Mask, Profile, Reference
 from cellcascade.telemetry.messages import MAX_DRIFTED_INPUT_COUNT
 
 HOLD_PROFILE_COUNT = 3
@@ -22,6 +22,8 @@ _HISTORY_INTERVAL_S = 15.0
 """Of a full history. It then follows the time of day, but not a change within two minutes."""
 _CALIBRATION_RANGE_MARGIN, _PEER_RANGE_MARGIN = 3, 20
 """In standard deviations. The typical peer's range is much narrower than that of all cells."""
+_STEP_RANGE_MARGIN = 0.5
+"""In standard deviations. A profile's range omits 2% of the rows, such as those of a quiet hour."""
 
 
 class Finding(NamedTuple):
@@ -113,6 +115,10 @@ class DriftDetector:
         """Compare `profile` with the history, and add its unchanged columns."""
         if self.usual and len(self._history) >= _MIN_HISTORY_LENGTH:
             expected, (is_shifted, is_stuck) = self.usual.profile, self._mark_changes(profile, self.usual)
+            # A value that all rows share, such as the hour of the day, may step within the calibration rows' range.
+            is_shared = (profile[LOW] == profile[HIGH]) & (expected[LOW] == expected[HIGH])
+            distances = np.abs(profile[MEDIAN] - np.clip(profile[MEDIAN], *self._calibration[[LOWEST, HIGHEST]]))
+            is_shifted &= ~(is_shared & (distances <= _STEP_RANGE_MARGIN * self._estimate_deviations(expected)))
             yield _Comparison(_HISTORY, expected, is_stuck, is_stuck=True)
             yield _Comparison(_HISTORY, expected, is_shifted)
             is_changed = is_shifted | is_stuck

@@ -50,3 +50,15 @@ def test_tower_unit_reloads_with_the_command_that_starts_it():
     settings = dict(line.split("=", 1) for line in unit.splitlines() if "=" in line and not line.startswith("#"))
     assert settings["ExecReload"].split() == [*settings["ExecStart"].split(), "--detach"]
     assert [settings[name] for name in ("NotifyAccess", "FileDescriptorStoreMax", "RestartSec")] == ["all", "1", "0"]
+
+
+def test_tower_unit_closes_the_stored_sockets_only_after_a_failure(tmp_path):
+    (command,) = re.findall(r"^ExecStopPost=-(.*)", render_units(build_fleet())["cellcascade-tower@.service"], re.M)
+    (tmp_path / "systemd-notify").write_text('#!/bin/sh\necho "$@"')
+    (tmp_path / "systemd-notify").chmod(0o755)
+    arguments = shlex.split(command.replace("$$", "$"))
+    outputs = [
+        subprocess.check_output(arguments, env={"PATH": tmp_path, "SERVICE_RESULT": result}, text=True)
+        for result in ("success", "exit-code")
+    ]
+    assert outputs == ["", "FDSTOREREMOVE=1 FDNAME=handover\n"]

@@ -55,6 +55,8 @@ ExecReload={COMMAND.format(role=Role.TOWER)} --detach
 NotifyAccess=all
 # A restart leaves no time with two processes, so systemd holds the sockets in between.
 FileDescriptorStoreMax=1
+# After a failed start they are closed, so that clients get an error instead of a timeout.
+ExecStopPost=-/bin/sh -c '[ "$$SERVICE_RESULT" = success ] || systemd-notify FDSTOREREMOVE=1 FDNAME=handover'
 # Between units, the weight decides and the niceness does not. CPUQuota still limits the tower to one core.
 CPUWeight=10000
 # By default, the instances of a template have a slice of their own, in which the weight would have no competitor.

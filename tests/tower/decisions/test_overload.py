@@ -232,3 +232,9 @@ async def test_model_call_waits_for_a_hub_answer_that_is_due_before_its_end(towe
     tower.link.deliver_response(response)
     assert (await first)["source"] == Source.ESCALATED
     await second
+
+
+@pytest.mark.parametrize("has_fallback", [False, True])
+def test_full_queue_takes_the_row_of_a_quiet_caller(has_fallback):
+    rows = SimulatedTower(has_fallback).serve_requests([(1, 1024, None)] * 12 + [(1, 1, 100)])
+    assert rows["is_shed"][-1025:-1].all() and not rows["is_shed"][-1]

@@ -80,7 +80,9 @@ class Decider:
         elif feature_count != model.feature_count:
             code = ErrorCode.WRONG_FEATURE_COUNT
         else:
-            if self.queue.row_count >= MAX_QUEUED_ROWS:
+            if self.queue.row_count >= MAX_QUEUED_ROWS and self.queue.exceeds_share(
+                sink, len(requests), MAX_QUEUED_ROWS
+            ):
                 self._shedder.shed_rows([(model, sink, arrival, requests)], model)
             elif requests:
                 self.queue.add_chunk((model, sink, arrival, requests))

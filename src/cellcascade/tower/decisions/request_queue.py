@@ -63,6 +63,11 @@ class RequestQueue:
         """Return whether the caller's queued rows reach _MAX_CALLER_ROWS."""
         return self.row_count >= _MAX_CALLER_ROWS <= count_rows(self._chunks_by_caller.get(sink, ()))
 
+    def exceeds_share(self, sink: DecisionSink, new_row_count: int, max_row_count: int) -> bool:
+        """Return whether further rows would give the caller more than an equal share of `max_row_count`."""
+        caller_count = len(self._chunks_by_caller) + (sink not in self._chunks_by_caller)
+        return count_rows(self._chunks_by_caller.get(sink, ())) + new_row_count > max_row_count // caller_count
+
     def estimate_step_time_s(self) -> float:
         """Return the mean without the longest step, so that a CPU quota counts and a single stall does not."""
         return (sum(self.step_times_s) - max(self.step_times_s)) / (len(self.step_times_s) - 1)

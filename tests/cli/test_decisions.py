@@ -127,3 +127,13 @@ def test_printed_options_continue_within_a_millisecond(run_command):
     assert (query.since_ms, query.skip_count) == (TIME_MS, 2)
     with pytest.raises(InputError, match="--skip needs the --since"):
         run_command("t-1", "--skip=2")
+
+
+def test_until_includes_the_earlier_decisions_of_its_millisecond(run_command):
+    limits_ms = [run_command("t-1", f"--until=2026-03-01T14:03:00.{digits}")[1].until_ms for digits in ("001", "0014")]
+    assert limits_ms == [TIME_MS + 1, TIME_MS + 2]
+
+
+def test_damaged_index_has_a_note(run_command):
+    result, _ = run_command("t-1", dropped=DecisionCounts(TIME_MS, TIME_MS + 1, {"damaged": 0}))
+    assert "an index file is damaged" in result.stderr

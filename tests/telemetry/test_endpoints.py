@@ -218,3 +218,52 @@ async def test_closed_connections_do_not_evict_an_open_one(port, monkeypatch):
 
     assert (await asyncio.wait_for(reader.read(), 20)).endswith(b"first")
     writer.close()
+
+
+@pytest.mark.parametrize(
+    ("parts", "suffix", "expected"),
+    [
+        ([b"fir", b"", b"st"], b"", rb" 200 .*\nfirst$"),
+        ([b"first"], b"garbage", b" 400 .*not gzip"),
+        ([b""] * 129, b"", b" 400 .*128 gzip members"),
+        ([bytes(MAX_REQUEST_BYTES), b"x"], b"", b" 413 "),
+    ],
+    ids=["members", "garbage", "many", "large"],
+)
+async def test_gzip_body_is_the_content_of_all_its_members(port, parts, suffix, expected):
+    body = b"".join(map(gzip.compress, parts)) + suffix
+    request = HEAD + b"Content-Encoding: gzip\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body)
+    assert re.search(expected, await exchange_bytes(port, request), re.DOTALL)
+
+
+async def test_successor_binds_a_port_as_soon_as_its_predecessor_frees_it(monkeypatch):
+    monkeypatch.setattr(endpoints, "BIND_RETRY_INTERVAL_S", 1000)
+    events, old_listener = [], socket.create_server(("127.0.0.1", 0))
+    port = old_listener.getsockname()[1]
+    successor = HttpEndpoints(create_context(build_fleet(http_port=port), "core-a", events.append))
+    successor.adopt_listener(old_listener.dup(), endpoints.HttpListenerState("another-host", port))
+    async with run_components(successor):
+        await asyncio.sleep(0.02)
+        old_listener.close()
+        await wait_until(lambda: is_listening(port))
+    assert not events
+
+
+async def test_exported_connection_keeps_its_unsent_response():
+    port, body = find_free_port(), bytes(range(256)) * (64 << 10)
+    context, has_responded = create_context(build_fleet(http_port=port), "tower-0-0"), asyncio.Event()
+    predecessor = HttpEndpoints(context, [Route("POST", "/echo", lambda _: has_responded.set() or Response(body))])
+    successor = HttpEndpoints(context)
+
+    def adopt_connection(state, descriptor):
+        (adopted := socket.socket(fileno=socket.dup(descriptor))).setblocking(False)
+        successor.add_connection(adopted).restore_state(state)
+
+    async with run_listener(predecessor, port):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        writer.write(ECHO_REQUEST)
+        await has_responded.wait()
+        await asyncio.wait_for(predecessor.release_connections(adopt_connection), 20)
+    async with run_components(successor):
+        assert (await reader.read()).partition(b"\r\n\r\n")[2] == body
+    writer.close()

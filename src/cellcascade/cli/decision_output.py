@@ -13,7 +13,7 @@ from cellcascade.cli.tables import format_table
 from cellcascade.csv_table import escape_formula
 from cellcascade.protocol.client import DecisionFlag
 from cellcascade.protocol.request_ids import MIN_UNIQUE_ID
-from cellcascade.telemetry.decision_messages import CRASH, DecisionAnswer, DecisionQuery
+from cellcascade.telemetry.decision_messages import CRASH, DAMAGED, DecisionAnswer, DecisionQuery
 
 EPOCH = datetime.fromtimestamp(0, UTC)
 MAX_CLOCK_ERROR_S = 2.0
@@ -99,6 +99,8 @@ def list_notes(
             notes.append(f"the log has dropped {total:,} decisions from {first} to {last}: {counts}")
         if CRASH in dropped.counts:
             notes.append(f"the tower crashed after {first}; its last decisions, up to {last}, may be missing uncounted")
+        if DAMAGED in dropped.counts:
+            notes.append(f"an index file is damaged; decisions from {first} to {last} may be missing uncounted")
     if answer.oldest_ms is None:
         notes.append("the log is empty")
     elif query.since_ms < answer.oldest_ms and not is_found:

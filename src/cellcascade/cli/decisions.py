@@ -63,7 +63,8 @@ def show_decisions(
         raise InputError("--action must be a class name of 1 to 128 characters")
     first, last = parse_time("--since", since), parse_time("--until", until)
     replay, has_inputs, start_s = replay or generation is not None, has_inputs and (as_csv or as_json), time.time()
-    until_ms = _convert_time(last) if last else MAX_TIME_MS
+    # The log truncates its times, so the limit is rounded up.
+    until_ms = _convert_time(last) + (last.microsecond % 1000 > 0) if last else MAX_TIME_MS
     default_ms = -MAX_TIME_MS if request_id is not None else min(until_ms, int(1000 * start_s)) - DEFAULT_RANGE_MS
     if (since_ms := _convert_time(first) if first else default_ms) >= until_ms:
         raise InputError(f"--since {since} is not before --until {until}")

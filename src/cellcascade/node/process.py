@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ctypes
 import gc
+import traceback
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,9 +13,10 @@ from typing import Protocol
 from cellcascade.config.fleet import Fleet, load_fleet
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
-from cellcascade.node.log import EventLog
+from cellcascade.node.log import EventLog, FailureLog
 
 FLEET_POLL_INTERVAL_S = 1.0
+RESTART_DELAY_S = 5.0
 
 _PR_SET_THP_DISABLE = 41
 
@@ -29,6 +31,19 @@ async def run_components(context: NodeContext, *components: Component) -> None:
     async with asyncio.TaskGroup() as tasks:
         for component in components:
             tasks.create_task(component.run())
+
+
+async def run_isolated(context: NodeContext, name: str, run: Callable[[], Awaitable[None]]) -> None:
+    """For work that serving does not depend on: an exception is logged, and `run` is called again."""
+    failures = FailureLog(context.log, "component_failed")
+    while True:
+        try:
+            return await run()
+        except Exception as error:
+            failures.record_failure(error, component=name, traceback=traceback.format_exc())
+        if (task := asyncio.current_task()) and task.cancelling():  # The exception has replaced the cancellation.
+            raise asyncio.CancelledError
+        await asyncio.sleep(RESTART_DELAY_S)
 
 
 async def drain_before_cancel(node: Coroutine[None, None, None], drain: Callable[[], Awaitable[None]]) -> None:

@@ -24,6 +24,8 @@ MAX_ANSWER_BYTES = 8 << 20
 MAX_TIME_MS = 1 << 53
 CRASH = "crash"
 """A key of `DecisionCounts.counts`, with the value 0: the tower may have crashed before it wrote further decisions."""
+DAMAGED = "damaged"
+"""Like CRASH: a part of the index is unreadable."""
 _MAX_UNPACKED_BYTES = 1 << 30
 
 

@@ -31,6 +31,8 @@ MAX_CONNECTION_COUNT = 1024
 """A further connection replaces the one that has been idle the longest."""
 IDLE_TIMEOUT_S = 120.0
 BIND_RETRY_INTERVAL_S = 10.0
+_REBIND_INTERVAL_S, _REBIND_ATTEMPT_COUNT = 0.002, 1000
+"""A predecessor's listener on another host can occupy the port until shortly after the commit."""
 _ACCEPT_RETRY_S = 0.1
 _MAX_ACCEPT_COUNT = 32
 """In one iteration of the event loop."""
@@ -77,6 +79,7 @@ class HttpEndpoints:
         node = context.fleet.get_node(context.node_id)
         self._address = HttpListenerState(node.http_host, node.http_port)
         self._listeners: list[socket.socket] = []
+        self._rebind_attempt_count = 0
         self._connections: set[HttpConnection] = set()
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -84,7 +87,7 @@ class HttpEndpoints:
         """Serve until cancelled. A port that is in use is retried, because it must not stop the node's other work."""
         try:
             while self._address.port and not (self._listeners or await self._bind_listeners()):
-                await asyncio.sleep(BIND_RETRY_INTERVAL_S)
+                await asyncio.sleep(_REBIND_INTERVAL_S if self._rebind_attempt_count else BIND_RETRY_INTERVAL_S)
             self._watch_listeners()
             while self._address.port:
                 await asyncio.sleep(IDLE_TIMEOUT_S / 8)
@@ -107,16 +110,19 @@ class HttpEndpoints:
             self._listeners.append(listener)
         else:
             listener.close()
+            self._rebind_attempt_count = _REBIND_ATTEMPT_COUNT
 
     async def release_connections(self, send_state: Callable[[HttpConnectionState, int], None]) -> None:
-        """Stop accepting, and pass on each connection as soon as it is between two requests."""
+        """Stop accepting, and pass on each connection as soon as its current request has a response."""
+        for listener in self._listeners:  # A successor with another address would not accept these.
+            self._accept_connections(listener, EPOLLIN)
         self._close_listeners()
         while self._connections:
             for connection in sorted(self._connections, key=_get_last_active_ns, reverse=True):
                 connection.is_suspended = True
-                if state := connection.export_state():
-                    send_state(state, connection.socket.fileno())
-                if state or connection.has_ended():
+                if connection in self._connections and not connection.is_handling_request():
+                    if state := connection.export_state():
+                        send_state(state, connection.socket.fileno())
                     connection.close()
                     await asyncio.sleep(0)
             await asyncio.sleep(_RELEASE_INTERVAL_S)
@@ -140,8 +146,10 @@ class HttpEndpoints:
                     listener.listen(MAX_CONNECTION_COUNT)
         except OSError as error:
             self._close_listeners()
-            self._context.log.emit_event("http_listen_failed", "error", error=str(error))
-            self._context.conditions["http_listen_failed"] = str(error)
+            self._rebind_attempt_count = max(self._rebind_attempt_count - 1, 0)
+            if not self._rebind_attempt_count:
+                self._context.log.emit_event("http_listen_failed", "error", error=str(error))
+                self._context.conditions["http_listen_failed"] = str(error)
             return False
         self._context.conditions.pop("http_listen_failed", None)
         return True

@@ -18,6 +18,10 @@ from cellcascade.telemetry.http_parser import MAX_REQUEST_BYTES, RequestHead, Re
 from cellcascade.telemetry.http_poller import HttpPoller
 
 _READ_BYTES, _MAX_UNPARSED_READ_COUNT = 32 << 10, 8
+_MAX_PARTIAL_BYTES = 2 * MAX_REQUEST_BYTES
+"""A connection keeps this much of an incomplete request for a successor. Only tiny chunks can exceed it."""
+_MAX_GZIP_MEMBER_COUNT = 128
+"""Each member copies the rest of the body."""
 _TCP_INFO = struct.Struct("52xI")  # struct tcp_info, up to tcpi_last_data_recv.
 _TCP_COUNTERS = struct.Struct("44xI80xQ16xI")  # Its tcpi_last_data_sent, tcpi_bytes_received and tcpi_data_segs_in.
 _TCP_CLOSE_WAIT = 8  # In its first byte, tcpi_state.
@@ -50,7 +54,7 @@ def build_json_response(value: object, status: int = 200) -> Response:
 
 
 class HttpConnectionState(msgspec.Struct, tag=True):
-    """What a successor needs to continue a connection between two requests."""
+    """What a successor needs to continue a connection on which no request is being handled."""
 
     unhandled: bytes
     """The bytes that were read after the last request, and arrived after `unhandled_ns`."""
@@ -58,6 +62,9 @@ class HttpConnectionState(msgspec.Struct, tag=True):
     read_bytes: int
     segment_count: int
     empty_ns: int
+    unsent: bytes = b""
+    is_ending: bool = False
+    has_sent_continue: bool = False
 
 
 class Request(msgspec.Struct, eq=False, gc=False):
@@ -67,6 +74,8 @@ class Request(msgspec.Struct, eq=False, gc=False):
     """None if it exceeds MAX_REQUEST_BYTES."""
     arrival_ns: int
     """Too late by at most one tick of the kernel."""
+    complete_ns: int
+    """When its last byte arrived, unless `is_pipelined`."""
     is_pipelined: bool
     parameters: dict[str, str]
     """The named groups of its route's pattern."""
@@ -75,13 +84,10 @@ class Request(msgspec.Struct, eq=False, gc=False):
         """Return the decompressed body, or raise InputError or HttpError."""
         body, encoding = self.raw_body, self.head.headers.get("Content-Encoding")
         if body is not None and encoding is not None and encoding.lower() != "identity":
-            decompressor = zlib.decompressobj(32 + zlib.MAX_WBITS)  # Detects a gzip or zlib header.
             try:
-                body = decompressor.decompress(body, MAX_REQUEST_BYTES + 1)
+                body = _decompress_body(body)
             except zlib.error as error:
                 raise InputError(f"Content-Encoding is {encoding!r}, but the body is not gzip or deflate") from error
-            if len(body) <= MAX_REQUEST_BYTES and not decompressor.eof:
-                raise InputError("the compressed body is truncated")
         if body is None or len(body) > MAX_REQUEST_BYTES:
             raise HttpError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"the request exceeds {MAX_REQUEST_BYTES} bytes")
         return body
@@ -97,6 +103,19 @@ class Request(msgspec.Struct, eq=False, gc=False):
 
     def send_response(self, response: Response) -> None:
         self.connection.send_message(self.encode_message(*response))
+
+
+def _decompress_body(data: bytes) -> bytes:
+    """Return the content of all gzip members, cut off at one byte above MAX_REQUEST_BYTES."""
+    body = b""
+    for _ in range(_MAX_GZIP_MEMBER_COUNT):
+        decompressor = zlib.decompressobj(32 + zlib.MAX_WBITS)  # Detects a gzip or zlib header.
+        body += decompressor.decompress(data, MAX_REQUEST_BYTES + 1 - len(body))
+        if len(body) <= MAX_REQUEST_BYTES and not decompressor.eof:
+            raise InputError("the compressed body is truncated")
+        if len(body) > MAX_REQUEST_BYTES or not (data := decompressor.unused_data):
+            return body
+    raise InputError(f"the compressed body has more than {_MAX_GZIP_MEMBER_COUNT} gzip members")
 
 
 class HttpConnection:
@@ -125,41 +144,49 @@ class HttpConnection:
         self._burst: Burst = (0, 0, 0)
         self._request_start: tuple[int, Burst] | None = None
         """The offset and the burst of the first byte of the incomplete request."""
+        self._partial_request = bytearray()
+        """The parsed bytes of that request."""
         self._head: RequestHead | None = None
         """Of the request that awaits its response."""
         self._unsent = bytearray()
         self._events = self._read_bytes = self._segment_count = 0
-        self._has_eof = self._is_continuing = False
+        self._has_eof = self._is_continuing = self._has_sent_continue = False
         connection_age_ms, _, _ = _TCP_COUNTERS.unpack(self._read_tcp_info())  # Nothing has been sent yet.
         self._sample_ns = now_ns - connection_age_ms * 1_000_000
         """Every unread byte beyond `_burst` and the first `_segment_count` segments arrived after this."""
         poller.connection_count += 1
         self._update_events()
 
+    def is_handling_request(self) -> bool:
+        return self._head is not None
+
     def export_state(self) -> HttpConnectionState | None:
-        """Return None while a request is incomplete, or the kernel lacks a part of a response."""
-        if self._request_start or self._head or self._unsent or self._is_ending:
+        """Call this while no request is being handled. Return None if the connection cannot continue."""
+        if (self._is_ending and not self._unsent) or len(self._partial_request) > _MAX_PARTIAL_BYTES:
             return None
+        first_burst = self._request_start[1] if self._request_start else self._reads[0][2] if self._reads else (0,)
         now_ns = self._poller.get_time_ns()
         _, received_bytes, _ = _TCP_COUNTERS.unpack(self._read_tcp_info())
         is_in_burst = self._read_bytes < self._burst[2]
         empty_ns = self._burst[0] if is_in_burst else self._get_empty_time_ns()
         return HttpConnectionState(
-            b"".join(data for data, _, _ in self._reads),
-            self._reads[0][2][0] if self._reads else 0,
+            b"".join([self._partial_request, *(data for data, _, _ in self._reads)]),
+            first_burst[0],
             self._read_bytes,
             -1 if is_in_burst else self._segment_count,  # The next segment is then not the only unread one.
             now_ns if received_bytes == self._read_bytes else empty_ns,
+            bytes(self._unsent),
+            self._is_ending,
+            self._has_sent_continue,
         )
 
     def restore_state(self, state: HttpConnectionState) -> None:
         self._read_bytes, self._segment_count, self._sample_ns = state.read_bytes, state.segment_count, state.empty_ns
+        self._unsent, self._is_ending = bytearray(state.unsent), state.is_ending
+        self._has_sent_continue = state.has_sent_continue
         if state.unhandled:
             self._reads.append((state.unhandled, state.read_bytes, (state.unhandled_ns, state.unhandled_ns, 0)))
-            self._plan_next_work()
-
-    def has_ended(self) -> bool:
-        return self._is_ending and not self._unsent
+        self._plan_next_work()
 
     def send_message(self, message: bytes) -> None:
         """Pass the response to the current request to the kernel, before any other work (journal/final-label.md)."""
@@ -229,18 +256,21 @@ class HttpConnection:
             if not (data := data.lstrip(b"\r\n")):
                 return
             self._request_start = end_offset - len(data), burst
-        previous_head = self._parser.head
+        parsed = data
         try:
             head, body, data = self._parser.parse_request(data)
         except InputError as error:
             self._set_head(_MALFORMED_HEAD)
             response = build_json_response({"error": str(error)}, HTTPStatus.BAD_REQUEST)
-            Request(self, _MALFORMED_HEAD, b"", 0, False, {}).send_response(response)
+            Request(self, _MALFORMED_HEAD, b"", 0, 0, False, {}).send_response(response)
             return
         if data:
             self._reads.appendleft((data, end_offset, burst))
         if head is None:
-            if not previous_head and self._parser.head and self._parser.head.expectation == "100-continue":
+            if len(self._partial_request) <= _MAX_PARTIAL_BYTES:
+                self._partial_request += parsed[: len(parsed) - len(data)]
+            if not self._has_sent_continue and self._parser.head and self._parser.head.expectation == "100-continue":
+                self._has_sent_continue = True
                 self._send_bytes(_STATUS_LINES[HTTPStatus.CONTINUE] + b"\r\n")
                 self._poller.cancel_credit()
                 self._update_events()
@@ -252,17 +282,17 @@ class HttpConnection:
         elif arrival_ns < latest_ns and self._poller.read_clock:
             self._poller.read_clock.start()
         self._set_head(head := head if body is not None else msgspec.structs.replace(head, is_keep_alive=False))
-        self._handle_request(Request(self, head, body, arrival_ns, is_pipelined or bool(self._reads), {}))
+        self._handle_request(Request(self, head, body, arrival_ns, burst[1], is_pipelined or bool(self._reads), {}))
 
     def _set_head(self, head: RequestHead) -> None:
         self._head, self._request_start, self.last_active_ns = head, None, self._poller.get_time_ns()
+        self._partial_request.clear()
+        self._has_sent_continue = False
         self._poller.busy_count += 1
         self._poller.request_count += 1
 
     def _can_parse(self) -> bool:
-        if self._head or self._unsent or self._is_ending or not self._reads:
-            return False
-        return self._request_start is not None or not self.is_suspended
+        return bool(self._reads) and not (self._head or self._unsent or self._is_ending or self.is_suspended)
 
     def _plan_next_work(self) -> None:
         if self._is_ending:

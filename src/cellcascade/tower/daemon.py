@@ -8,7 +8,6 @@ from pathlib import Path
 
 import msgspec
 
-from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.generation.manifest import Manifest, Signed
 from cellcascade.generation.signing import decode_signed
 from cellcascade.link.datagram.tower_link import TowerLink
@@ -19,7 +18,7 @@ from cellcascade.model.format.rows import decode_rows, encode_rows
 from cellcascade.model.spec import Model
 from cellcascade.node.context import NodeContext
 from cellcascade.node.directories import NodeDirectories
-from cellcascade.node.process import Component, trim_heap
+from cellcascade.node.process import Component, run_isolated, trim_heap
 from cellcascade.settings.store import SettingsStore
 from cellcascade.settings.sync import SettingsSync
 from cellcascade.telemetry.certificate_monitor import CertificateMonitor
@@ -32,6 +31,7 @@ from cellcascade.tower.api.inference_api import InferenceApi
 from cellcascade.tower.api.service import DecisionService
 from cellcascade.tower.decisions.input_monitor import InputMonitor
 from cellcascade.tower.decisions.shadow import ShadowScorer
+from cellcascade.tower.deltas.reservoir import OutcomeSample
 from cellcascade.tower.deltas.sender import DeltaSender
 from cellcascade.tower.deltas.tower_model import TowerModel, create_tower_model
 from cellcascade.tower.deltas.training import TowerTrainer
@@ -42,10 +42,14 @@ from cellcascade.tower.log.writer import DecisionLog
 
 class RecentDecisions(msgspec.Struct, tag=True):
     block: bytes
+    """Empty after the last block. Release 0.5.0 omits that message."""
 
 
 class UntrainedOutcomes(msgspec.Struct, tag=True):
     rows: bytes
+    outcome_count: int = 0
+    """The number of outcomes of which `rows` is a sample. Release 0.5.0 omits it and `first_generation`."""
+    first_generation: int = 0
 
 
 SocketState = NativeListenerState | NativeConnectionState | HttpListenerState | HttpConnectionState
@@ -55,6 +59,8 @@ SendState = Callable[[TowerState, int | None], None]
 
 _BLOCK_INTERVAL_S = 0.002
 """Spreads the copying, because both processes share a CPU quota."""
+_SEAL_TIMEOUT_S = 9.0
+"""After this long, the successor gets the outcomes of a delta that is still being written."""
 
 
 class Tower:
@@ -93,7 +99,7 @@ class Tower:
         service.replay.load_baseline = sync.load_baseline
         service.replay.on_earlier_model = trainer.scorer.set_baseline
         trainer.list_requests = service.replay.recent_rows.list_features
-        decision_log = DecisionLog(context, service.history)
+        self._decision_log = decision_log = DecisionLog(context, service.history)
         responder = QueryResponder(context, link, decision_log)
         telemetry.on_queries = responder.set_queries
         monitor = InputMonitor(context, link, service.replay.recent_rows, lambda: service.active)
@@ -106,20 +112,27 @@ class Tower:
             sender,
             trainer,
             service.replay,
-            decision_log,
-            responder,
             sync,
             telemetry,
-            monitor,
-            shadow,
-            SettingsSync(context, link, Router(), settings),
             CertificateMonitor(context, credentials),
         ]
+        self._isolated_components: list[Component] = [decision_log, responder, monitor, shadow]
+        self._settings_sync = SettingsSync(context, link, Router(), settings)
+        self._must_check_credentials = False
 
     async def run(self) -> None:
         async def run_component(component: Component, permission: asyncio.Event) -> None:
             await permission.wait()
             await component.run()
+
+        async def run_isolated_component(component: Component) -> None:
+            await self.may_use_disk.wait()
+            await run_isolated(self.context, type(component).__name__, component.run)
+
+        async def run_settings_sync() -> None:
+            await self.may_use_disk.wait()
+            await run_isolated(self.context, "SettingsStore", self._load_changed_credentials)
+            await self._settings_sync.run()
 
         async with asyncio.TaskGroup() as tasks:
             for early_component in (self.link, self.service.history):
@@ -128,14 +141,23 @@ class Tower:
                 tasks.create_task(run_component(listener, self.may_use_sockets))
             for component in self._disk_components:
                 tasks.create_task(run_component(component, self.may_use_disk))
+            for component in self._isolated_components:
+                tasks.create_task(run_isolated_component(component))
+            tasks.create_task(run_settings_sync())
 
     async def open_directories(self) -> None:
         """For a successor whose predecessor has exited."""
+        self._must_check_credentials = True
         deployment_id = get_deployment_id(self._settings.credentials.keyring.verify_keys)
         await asyncio.to_thread(self.directories.open_for_writing, self.context, deployment_id)
-        if self.directories.have_credentials_changed():  # Otherwise the next write would undo a revocation.
+        await self._load_changed_credentials()
+
+    async def _load_changed_credentials(self) -> None:
+        """This must succeed before the settings sync starts, whose next write would otherwise undo a revocation."""
+        if self._must_check_credentials and self.directories.have_credentials_changed():
             self._settings.credentials.merge_stored_keys()
             self._settings.load_stored_state()
+        self._must_check_credentials = False
 
     async def preload_stored_generation(self) -> None:
         """Load at full speed what the tower is about to resume. The generation sync deals with any failure."""
@@ -149,6 +171,9 @@ class Tower:
         loaded_model = create_tower_model(manifest, model)
         trim_heap()
         self._preloaded = loaded_model, await self._prepare_generation(manifest, model, loaded_model)
+
+    def get_active_generation(self) -> int:
+        return self.service.active.generation if self.service.active else 0
 
     def get_preloaded_generation(self) -> int:
         return self._preloaded[0].generation if self._preloaded else 0
@@ -165,7 +190,14 @@ class Tower:
             self._preloaded[1]()
         if has_arrival_clock:
             self.service.arrival_clock.start()
+        self.service.history.start_restoring()
+        self._decision_log.has_predecessor = True
         self.may_use_sockets.set()
+
+    def record_commit(self) -> None:
+        """A successor serves from now on."""
+        self.sync.is_superseded = self._decision_log.has_successor = True
+        self.service.history.suspend_expiry()
 
     def share_listeners(self, send_state: SendState) -> None:
         if listener := self.service.listener.listener:
@@ -180,24 +212,30 @@ class Tower:
             self.endpoints.release_connections(send_state),
         )
 
-    async def release_outcomes(self, send_state: SendState) -> None:
-        """After the last decision, pass on the outcomes so far, and the decisions that may still get one."""
-        if rows := self._trainer.take_outcomes():
-            send_state(UntrainedOutcomes(encode_rows(rows)), None)
+    def release_outcomes(self, send_state: SendState) -> None:
+        """Call this after the last decision."""
+        _send_sample(send_state, self._trainer.take_outcomes())
+
+    async def release_decisions(self, send_state: SendState) -> None:
+        """Pass on the decisions that may still get an outcome, and then the outcomes of a delta that was not sealed."""
+        unsealed = asyncio.create_task(self._trainer.take_unsealed_outcomes(_SEAL_TIMEOUT_S))
         for block in self.service.history.encode_window():
             send_state(RecentDecisions(block), None)
             await asyncio.sleep(_BLOCK_INTERVAL_S)
+        send_state(RecentDecisions(b""), None)
+        _send_sample(send_state, await unsealed)
 
     def adopt_state(self, state: TowerState, descriptor: int | None) -> None:
         match state:
             case LateFrames():
                 self.service.listener.write_late_frames(state)
+            case RecentDecisions(b""):
+                self.service.history.finish_restoring()
             case RecentDecisions(block):
-                with contextlib.suppress(*DECODE_ERRORS):
-                    self.service.history.restore_block(block)
-            case UntrainedOutcomes(rows):
-                with contextlib.suppress(InputError):
-                    self._trainer.add_outcomes(decode_rows(rows))
+                self.service.history.restore_block(block)
+            case UntrainedOutcomes(data, outcome_count, first_generation):
+                rows, first_generation = decode_rows(data), first_generation or self.get_active_generation()
+                self._trainer.add_sample(OutcomeSample(rows, outcome_count or len(rows), first_generation))
             case _:
                 self._adopt_socket(socket.socket(fileno=descriptor), state)
 
@@ -231,3 +269,8 @@ class Tower:
                 self._trainer.set_generation(manifest, model, self.service.active)
 
         return switch_generation
+
+
+def _send_sample(send_state: SendState, sample: OutcomeSample | None) -> None:
+    if sample:
+        send_state(UntrainedOutcomes(encode_rows(sample.rows), sample.outcome_count, sample.first_generation), None)

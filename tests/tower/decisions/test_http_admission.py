@@ -81,3 +81,25 @@ async def test_late_answers_without_a_sustained_overload_cause_no_refusal(
     tower.now_ns += latency_ms * 10**6
     record_late_answers(tower, count, interval_ms, latency_ms)
     assert await send_requests() == {200: CONNECTION_COUNT}
+
+
+async def test_slow_uploads_cause_no_refusal(tower, address, send_requests):
+    reader, writer = await asyncio.open_connection(*address.split(":"))
+    for _ in range(6):
+        writer.write(INFER[: -len(BODY)].replace(b"Host:", b"Expect: 100-continue\r\nHost:"))
+        await reader.readuntil(b"Continue\r\n\r\n")
+        tower.now_ns += 70_000_000
+        writer.write(BODY.encode())
+        await reader.readuntil(b"}]}")
+    writer.close()
+    assert await send_requests() == {200: CONNECTION_COUNT}
+
+
+@pytest.mark.parametrize("interval_ms", [20, 150])
+async def test_refusals_end_within_200_ms_after_an_overload(tower, send_requests, interval_ms):
+    record_late_answers(tower, count=30, interval_ms=10)
+    assert (await send_requests())[503] > 0
+    for _ in range(200 // interval_ms):
+        tower.now_ns += interval_ms * 10**6
+        statuses = await send_requests()
+    assert statuses == {200: CONNECTION_COUNT}

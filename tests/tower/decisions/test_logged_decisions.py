@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 
+import aiohttp
 import msgspec
 import numpy as np
 import pytest
@@ -123,3 +124,23 @@ async def test_log_has_the_fallbacks_to_which_the_tower_relabels_a_late_http_res
     assert [(record.source, record.reason, record.probabilities) for record in records] == list(
         zip(sent["source"], sent["reason"], sent["probabilities"].tolist(), strict=True)
     )
+
+
+async def test_log_omits_the_rows_of_a_failed_http_request_even_if_a_flush_precedes_its_end(tower, read_log, address):
+    async def post_rows(features):
+        inputs = [{"name": "features", "datatype": "FP32", "shape": features.shape, "data": features.tolist()}]
+        url = f"http://{address}/v2/models/handoff/infer"
+        async with aiohttp.request("POST", url, json={"inputs": inputs}) as response:
+            return response.status
+
+    assert await post_rows(FEATURES[:7]) == 200
+    tower.held_responses = asyncio.Queue()
+    failing = asyncio.create_task(post_rows(np.concatenate([FEATURES, np.full_like(FEATURES[:1], 4e9)])))
+    response = await tower.held_responses.get()
+    reading = asyncio.create_task(read_log())
+    await asyncio.wait([reading], timeout=0.2)
+    tower.link.deliver_response(response)
+    await tower.service.drain()
+    assert await failing == 400
+    await reading
+    assert len(await read_log()) == 7

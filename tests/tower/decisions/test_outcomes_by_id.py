@@ -4,12 +4,14 @@ import asyncio
 import os
 from types import SimpleNamespace
 
+import aiohttp
 import numpy as np
 import pytest
 
 from cellcascade.client import InputError, Source, TowerClient, records
 from cellcascade.protocol.request_ids import allocate_request_ids
 from cellcascade.tower.decisions import history as history_module
+from cellcascade.tower.decisions import request_index
 from tests.cascade import draw_features
 
 FEATURES = draw_features(60)
@@ -117,18 +119,79 @@ async def test_client_refuses_malformed_arguments(client, ids, labels):
         await client.report_outcomes_by_id(ids, labels)
 
 
-async def test_restored_window_keeps_its_ids_and_its_labels(tower, client):
+async def test_invalid_label_refuses_the_outcomes_of_all_blocks_and_names_its_row(tower, client):
+    ids = await request_ids(client)
+    age_blocks(tower, 1)
+    ids += await request_ids(client)
+    with pytest.raises(InputError, match="row 70 has label 9"):
+        await client.report_outcomes_by_id(ids, np.where(np.arange(120) == 70, 9, 1))
+    assert not tower.outcomes
+
+
+async def test_report_reads_no_sealed_block_beyond_its_own_rows(tower, client, monkeypatch):
+    monkeypatch.setattr(request_index, "_MAX_RUN_ROWS", 200)
+    ids = []
+    for index in range(20):
+        ids.append((await request_ids(client, FEATURES + index))[index])
+        age_blocks(tower, 1)
+    monkeypatch.delattr(history_module.Block, "get_records")
+    with pytest.raises(InputError, match="6 have expired"):
+        await client.report_outcomes_by_id(ids, 0)
+    assert [row[0] for row in list_outcomes(tower)] == [(FEATURES + index)[index].tolist() for index in range(6, 20)]
+
+
+def start_takeover(tower):
+    """Make the history that of a successor, and return the predecessor's blocks."""
+    history = tower.service.history
+    parts = list(history.encode_window())
+    age_blocks(tower, 100)
+    tower.loop_time_s -= 100
+    history.start_restoring()
+    return parts
+
+
+async def test_outcomes_wait_for_the_restored_window_while_their_connection_gets_decisions(tower, client):
     ids, history = await request_ids(client), tower.service.history
     await client.report_outcomes_by_id(ids[0], 1)
-    parts = list(history.encode_window())
-    history.list_blocks().clear()
+    parts = start_takeover(tower)
     new_id = (await request_ids(client, FEATURES + 1))[0]
-    with tower.service.outcome_resolver.defer_outcomes():
-        await client.report_outcomes_by_id([ids[0], ids[1], new_id, new_id + 1000], 1)
-        for part in parts:
-            history.restore_block(part)
-    assert [row[0] for row in list_outcomes(tower)] == [*FEATURES[:2].tolist(), (FEATURES[0] + 1).tolist()]
-    assert tower.context.metrics["expired_outcomes_total"] == 1
+    await client.report_outcomes_by_id(new_id, 1)
+    known, unknown = (asyncio.create_task(client.report_outcomes_by_id(item, 1)) for item in (ids[:2], new_id + 1000))
+    await asyncio.sleep(0)
+    await request_ids(client)
+    assert not known.done() and not unknown.done()
+    for part in parts:
+        history.restore_block(part)
+    age_blocks(tower, 20)
+    await known
+    assert not unknown.done()
+    history.finish_restoring()
+    with pytest.raises(InputError, match="1 have expired or are unknown"):
+        await unknown
+    assert [row[0] for row in list_outcomes(tower)] == [
+        FEATURES[0].tolist(),
+        (FEATURES[0] + 1).tolist(),
+        FEATURES[1].tolist(),
+    ]
+
+
+async def test_http_outcomes_wait_for_the_restored_window(tower, client, address):
+    async def post_outcome(request_id):
+        values = {"request_id": request_id, "labels": 1}
+        inputs = [{"name": name, "datatype": "UINT64", "shape": [1], "data": [item]} for name, item in values.items()]
+        url = f"http://{address}/v2/models/handoff/outcomes"
+        async with aiohttp.request("POST", url, json={"inputs": inputs}) as response:
+            return response.status
+
+    request_id = (await request_ids(client))[0]
+    parts = start_takeover(tower)
+    known, unknown = (asyncio.create_task(post_outcome(item)) for item in (request_id, request_id + 1000))
+    assert not (await asyncio.wait([known, unknown], timeout=0.1))[0]
+    for part in parts:
+        tower.service.history.restore_block(part)
+    assert await known == 200
+    tower.service.history.finish_restoring()
+    assert await unknown == 400 and len(list_outcomes(tower)) == 1
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")

@@ -15,7 +15,8 @@ from cellcascade.delta.sample import decode_sample
 from cellcascade.errors import InputError
 from cellcascade.generation.provenance import Provenance
 from cellcascade.model.format.rows import allocate_rows, decode_rows, select_rows
-from cellcascade.model.format.tensors import get_trainable_vector, replace_trainable_vector
+from cellcascade.model.format.tensors import attach_schema, get_trainable_vector, replace_trainable_vector
+from cellcascade.model.schema import InputSpec, Schema
 from cellcascade.model.spec import Gate
 from cellcascade.model.training.scores import summarize_scores
 from cellcascade.node.context import NodeContext
@@ -28,22 +29,22 @@ from tests.model.synthetic import draw_rows, get_trained_pair
 from tests.model.training.test_training import compute_loss
 
 
-def activate_model(trainer, model, number, lineage):
+def activate_model(trainer, model, number, lineage, feature_count=8, kind="import", discarded_ranges=()):
     gates = [Gate(head.decision_type, 0.1, 1.0, 1.0) for head in model.spec.heads]
     with np.errstate(all="ignore"):
-        served_model = TowerModel(number, 8, gates, model)
-    trainer.set_generation(
-        SimpleNamespace(number=number, lineage=lineage, provenance=Provenance()), model, served_model
-    )
+        served_model = TowerModel(number, feature_count, gates, model)
+    provenance = Provenance(discarded_ranges=discarded_ranges)
+    manifest = SimpleNamespace(number=number, lineage=lineage, kind=kind, provenance=provenance)
+    trainer.set_generation(manifest, model, served_model)
 
 
 @contextlib.asynccontextmanager
-async def run_trainer():
+async def run_trainer(seal_delta=None):
     """Yield a trainer on generation 5, and a queue of its deltas and log records."""
     results = asyncio.Queue()
     fleet = SimpleNamespace(learning=LearningSettings(delta_period_s=0.01, training_cpu_share=0.5))
     context = NodeContext("tower-1", fleet, None, EventLog("tower-1", results.put_nowait), Random(0))
-    trainer = TowerTrainer(context, lambda content, fleet_token: results.put(content))
+    trainer = TowerTrainer(context, seal_delta or (lambda content, fleet_token: results.put(content)))
     activate_model(trainer, get_trained_pair().tower, number=5, lineage=1)
     async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
         task = tasks.create_task(trainer.run())
@@ -94,20 +95,64 @@ async def test_taken_outcomes_include_those_in_training_and_yield_no_delta(monke
         trainer.add_outcomes(draw_rows(200))
         await has_started.wait()
         trainer.add_outcomes(draw_rows(5))
-        assert len(trainer.take_outcomes()) == 205
+        assert len(trainer.take_outcomes().rows) == 205
         trainer.add_outcomes(draw_rows(132))
         may_finish.set()
         assert (await results.get()).row_count == 100
         assert trainer.take_outcomes() is None
 
 
-async def test_import_discards_the_outcomes_of_the_previous_lineage():
+@pytest.mark.parametrize("has_new_input", [False, True])
+async def test_compatible_import_keeps_the_outcomes(has_new_input):
+    model, rows = get_trained_pair().tower, draw_rows(500)
+    if has_new_input:
+        schema = model.resolve_schema(8)
+        model = attach_schema(model, Schema((*schema.inputs, InputSpec("load", "float32", (), (7,))), schema.outputs))
+    async with run_trainer() as (trainer, _):
+        trainer.add_outcomes(rows)
+        activate_model(trainer, model, number=6, lineage=6, feature_count=8 + has_new_input, discarded_ranges=((1, 5),))
+        sample = trainer.take_outcomes()
+    assert (sample.outcome_count, sample.first_generation) == (500, 5)
+    assert sorted(sample.rows.features.tolist()) == sorted(row + [7] * has_new_input for row in rows.features.tolist())
+
+
+@pytest.mark.parametrize(
+    ("change", "reason"),
+    [
+        ({"feature_count": 12}, "schema"),
+        ({"kind": "rollback"}, "rollback"),
+        ({"discarded_ranges": ((4, 6),)}, "rollback"),
+    ],
+)
+async def test_outcomes_that_a_new_lineage_cannot_use_are_counted_and_logged(change, reason):
     async with run_trainer() as (trainer, results):
         trainer.add_outcomes(draw_rows(500))
-        activate_model(trainer, get_trained_pair().tower, number=6, lineage=6)
-        trainer.add_outcomes(allocate_rows(132, feature_count=12))
-        content = await results.get()
-    assert (content.lineage, content.row_count) == (6, 100)
+        activate_model(trainer, get_trained_pair().tower, number=7, lineage=7, **change)
+        trainer.add_outcomes(allocate_rows(132, change.get("feature_count", 8)))
+        event, content = await results.get(), await results.get()
+    assert (event["event"], event["outcome_count"]) == ("outcomes_discarded", 500) and reason in event["reason"]
+    assert (content.lineage, content.row_count) == (7, 100)
+    assert trainer._context.metrics["discarded_outcomes_total"] == 500
+
+
+@pytest.mark.parametrize(("result", "expected_count"), [("written", 0), ("failed", 200), ("stalled", 200)])
+async def test_outcomes_of_a_delta_are_passed_on_unless_its_write_succeeds(result, expected_count):
+    has_started, may_finish = asyncio.Event(), asyncio.Event()
+
+    async def seal_slowly(content, fleet_token):
+        has_started.set()
+        await may_finish.wait()
+        if result == "failed":
+            raise OSError("injected")
+
+    async with run_trainer(seal_slowly) as (trainer, _):
+        trainer.add_outcomes(draw_rows(200))
+        await has_started.wait()
+        assert trainer.take_outcomes() is None
+        if result != "stalled":
+            may_finish.set()
+        sample = await trainer.take_unsealed_outcomes(0.01 if result == "stalled" else 30)
+    assert (len(sample.rows) if sample else 0) == expected_count
 
 
 async def test_diverged_training_is_logged_and_the_next_period_succeeds():
@@ -117,6 +162,7 @@ async def test_diverged_training_is_logged_and_the_next_period_succeeds():
         activate_model(trainer, overflowing, number=6, lineage=1)
         trainer.add_outcomes(draw_rows(100))
         assert (await results.get())["event"] == "training_failed"
+        assert (await results.get())["outcome_count"] == 100
         activate_model(trainer, model, number=7, lineage=1)
         trainer.add_outcomes(draw_rows(100))
         assert (await results.get()).base_generation == 7
@@ -181,3 +227,19 @@ def test_reservoir_is_a_bounded_uniform_sample():
     kept = reservoir.get_rows().features[:, 0]
     assert len(kept) == len(set(kept)) == 1000
     np.testing.assert_allclose(np.histogram(kept, bins=5)[0], 200, atol=40)
+
+
+@pytest.mark.parametrize("capacity", [500, 1000, 4000])
+def test_merged_sample_counts_as_the_outcomes_that_it_represents(capacity):
+    def create_rows(row_count, value):
+        rows = allocate_rows(row_count, 1)
+        rows.features[:] = value
+        return rows
+
+    reservoir = OutcomeReservoir(capacity, 1, Random(0))
+    reservoir.add_rows(create_rows(2000, 0))
+    reservoir.merge_sample(create_rows(1000, 1), outcome_count=14_000)
+    reservoir.add_rows(create_rows(4000, 2))
+    values = reservoir.get_rows().features[:, 0].astype(int)
+    assert (reservoir.added_count, len(values)) == (20_000, min(capacity, 1000))
+    np.testing.assert_allclose(np.bincount(values) / len(values), [0.1, 0.7, 0.2], atol=0.05)

@@ -85,9 +85,8 @@ def test_http_connections_continue_when_idle_incomplete_or_pipelined(tower):
     block_until(lambda: tower.read_events("takeover_started"))
     idle.sendall(REQUEST)
     read_response(idle, streams[idle])
-    assert predecessor.poll() is None and len(tower.read_events("generation_activated")) == 1
+    assert predecessor.wait(50) == 0
     incomplete.sendall(REQUEST[-20:] + 30 * REQUEST + REQUEST[:10])
-    assert predecessor.wait(60) == 0
     incomplete.sendall(REQUEST[10:])
     for _ in range(32):
         read_response(incomplete, streams[incomplete])
@@ -96,13 +95,36 @@ def test_http_connections_continue_when_idle_incomplete_or_pipelined(tower):
     assert streams[unused].read() == b""
 
 
-def test_request_that_never_ends_does_not_keep_the_predecessor(tower):
-    predecessor = tower.start_serving(patch=LONG_DRAIN.replace("60", "0.1"))
-    stream = tower.enter_context((connection := tower.connect_socket(is_http=True)).makefile("rb"))
-    connection.sendall(REQUEST + REQUEST[:-20])
-    read_response(connection, stream)
-    tower.start_serving("--take-over")
-    assert predecessor.wait(60) == 0
+def test_clients_that_neither_send_nor_read_do_not_keep_the_predecessor(tower):
+    predecessor = tower.start_serving(patch=LONG_DRAIN)
+    stream = tower.enter_context((chunked := tower.connect_socket(is_http=True)).makefile("rb"))
+    head = REQUEST.partition(b"Content-Length")[0] + b"Expect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n"
+    chunked.sendall(head + b"%x\r\n%b" % (len(BODY), BODY[:9].encode()))
+    assert stream.readline() + stream.readline() == b"HTTP/1.1 100 Continue\r\n\r\n"
+    half_closed = tower.connect_socket()
+    for start in range(0, 20_000, 100):  # The responses exceed the socket's buffer.
+        half_closed.sendall(encode_requests(range(start, start + 100)))
+    half_closed.shutdown(socket.SHUT_WR)
+
+    tower.start_process("--take-over")
+
+    assert predecessor.wait(50) == 0
+    chunked.sendall(BODY[9:].encode() + b"\r\n0\r\n\r\n")
+    assert stream.peek().startswith(b"HTTP/1.1 200")
+    read_response(chunked, stream)
+    assert len(read_records(half_closed, 20_000)[0]) == 20_000 and half_closed.recv(1) == b""
+
+
+def test_successor_gets_the_number_of_outcomes_and_restores_a_deleted_socket_file(tower):
+    tower.start_serving()
+    with tower.connect_client() as client:
+        for _ in range(10):
+            client.report_outcomes(0, draw_features(1000), 1)
+    tower.socket_path.unlink()
+    successor = tower.start_serving("--take-over")
+    successor.terminate()
+    assert successor.wait(60) == 0
+    assert [event["outcome_count"] for event in tower.read_events("outcomes_discarded")] == [10_000]
 
 
 def test_sockets_wait_in_the_descriptor_store_of_systemd(tower):
@@ -113,7 +135,7 @@ def test_sockets_wait_in_the_descriptor_store_of_systemd(tower):
     predecessor = tower.start_serving(env=environment)
     native, http = tower.connect_socket(), tower.connect_socket(is_http=True)
     native.sendall(encode_requests([1]) + (frame := encode_requests([2]))[:15])
-    http.sendall(REQUEST)
+    http.sendall(REQUEST + REQUEST[:-20])
     read_records(native, 1)
     read_response(http, stream := tower.enter_context(http.makefile("rb")))
 
@@ -123,7 +145,7 @@ def test_sockets_wait_in_the_descriptor_store_of_systemd(tower):
     tower.callback(os.close, descriptor)
     assert text.split() == [b"FDSTORE=1", b"FDNAME=handover", b"FDPOLL=0"] and predecessor.wait(60) == 0
     native.sendall(frame[15:])
-    http.sendall(REQUEST)
+    http.sendall(REQUEST[-20:])
     (new := tower.connect_socket()).sendall(encode_requests([3]))
     patch = f'os.dup2({descriptor}, 3); os.environ.update(LISTEN_PID=str(os.getpid()), LISTEN_FDNAMES="handover")'
     patch += '; resolve_name("cellcascade.tower.handover.successor")._STORED_SOCKETS_TIMEOUT_S = 60'

@@ -91,6 +91,7 @@ os.chmod = change_mode
     cases = [
         ([], read_only_patch, "Read-only file system"),
         (["--watermark-directory=foreign"], "", "holds files of another deployment"),
+        ([], 'os.access = lambda path, mode: str(path) != "run"', "the run directory run is not writable"),
         (["--data=copy"], "", "the successor must use the data directory"),
     ]
     for options, patch, message in cases:
@@ -171,6 +172,33 @@ def test_successor_gets_the_disk_from_a_predecessor_that_fails_after_the_commit(
         "--take-over", patch='resolve_name("cellcascade.tower.handover.successor")._PREDECESSOR_EXIT_TIMEOUT_S = 0.1'
     )
     assert predecessor.wait(60) == -signal.SIGKILL and tower.request_generation() == 1
+
+
+def test_failures_after_the_commit_leave_the_successor_serving(tower):
+    predecessor = tower.start_serving()
+    patch = """
+def fail(*arguments):
+    raise OSError(5, "injected")
+resolve_name("cellcascade.node.directories:NodeDirectories").open_for_writing = fail
+resolve_name("cellcascade.tower.process").bind_unix_socket = fail
+resolve_name("cellcascade.tower.decisions.history:DecisionHistory").restore_block = fail
+for path in ("log.writer:DecisionLog", "log.responder:QueryResponder", "decisions.input_monitor:InputMonitor"):
+    resolve_name(f"cellcascade.tower.{path}").run = fail
+"""
+    assert tower.start_process("--detach", patch=patch).wait(60) == 0 and predecessor.wait(60) == 0
+    block_until(lambda: len(tower.read_events("component_failed")) >= 3)
+    assert all(map(tower.read_events, ["directory_open_failed", "handover_listen_failed", "handover_state_lost"]))
+    assert tower.request_generation() == 1
+
+
+def test_successor_gets_the_disk_from_a_killed_predecessor_that_cannot_exit(tower):
+    tower.start_serving(patch=f'signal_before("tower.daemon:Tower", "release_outcomes", {signal.SIGSTOP})')
+    patch = """
+os.kill = lambda pid, number, kill=os.kill: number == signal.SIGKILL or kill(pid, number)
+resolve_name("cellcascade.tower.handover.successor")._PREDECESSOR_EXIT_TIMEOUT_S = 0.1
+"""
+    tower.start_serving("--take-over", patch=patch)
+    assert [event["generation"] for event in tower.read_events("generation_activated")] == [1, 1]
 
 
 def test_without_a_running_process_only_the_foreground_option_starts(tower):

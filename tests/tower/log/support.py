@@ -28,12 +28,13 @@ class LoggingTower:
     time_s: float = START_S
     next_id: int = 1 << 40
 
-    async def start_process(self, **settings):
+    async def start_process(self, has_predecessor=False, **settings):
         self.context = context = create_context()
         context.disk, context.get_unix_time_s = FileDisk(self.directory), lambda: self.time_s
         self.set_settings(**settings)
         self.history = DecisionHistory(context)
         self.log = DecisionLog(context, self.history)
+        self.log.has_predecessor = has_predecessor
         self._tasks = [asyncio.create_task(component.run()) for component in (self.history, self.log)]
         await asyncio.sleep(0)
 

@@ -5,26 +5,29 @@ import errno
 import math
 import threading
 from collections import Counter
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from cellcascade.config.decision_log import DecisionLogSettings
+from cellcascade.link.rpc import UnreachableError
 from cellcascade.protocol.client import Source
 from cellcascade.storage.file_disk import FileDisk
-from cellcascade.telemetry.decision_messages import DecisionCounts
+from cellcascade.telemetry.decision_messages import DecisionCounts, DecisionQuery
 from cellcascade.tower.log import responder, search, store, writer
 from cellcascade.tower.log.batches import Batch
 from tests.cascade import draw_features
+from tests.telemetry.support import run_components
 from tests.tower.log.support import MODEL, START_S, LoggingTower, count_classes
+from tests.waiting import wait_until
 
 BATCH_COUNTS = {"rare_action": 20, "escalation_or_fallback": 50, "ordinary": 930}
 START_MS = 1000 * START_S
 
 
 @pytest.fixture
-async def tower(tmp_path, monkeypatch):
-    monkeypatch.setattr(writer, "_RELABEL_DELAY_S", 0)
+async def tower(tmp_path):
     tower = LoggingTower(tmp_path)
     await tower.start_process()
     yield tower
@@ -262,3 +265,82 @@ async def test_stalled_disk_blocks_only_the_writer_and_bounds_its_memory(tower, 
     is_released.set()
     answer, records = await tower.query_log()
     assert (len(records), answer.dropped.counts) == (4000, {"unclassified": 7000})
+
+
+async def crash_process(tower, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(writer, "_STOP_TIMEOUT_S", 0)
+        await tower.stop_process()
+
+
+@pytest.mark.parametrize("has_earlier_batch", [False, True])
+async def test_crash_is_noted_after_any_idle_time_and_a_crash_loop_adds_no_files(tower, monkeypatch, has_earlier_batch):
+    await tower.write_batches(has_earlier_batch)
+    assert await tower.log.wait_for_flush(20)
+    tower.time_s += 3 * 3600
+    since_ms = 1000 * tower.time_s
+    for _ in range(3):
+        tower.add_decisions()
+        await crash_process(tower, monkeypatch)
+        await tower.start_process()
+        answer, records = await tower.query_log(since_ms=since_ms)
+        assert (records, answer.dropped) == ([], DecisionCounts(START_MS, 1000 * tower.time_s, {"crash": 0}))
+    assert len(list((tower.directory / "decisions").glob("*.index"))) == 1 + has_earlier_batch
+    assert (await tower.query_log(since_ms=1000 * tower.time_s + 1))[0].dropped is None
+
+
+@pytest.mark.parametrize("is_successor", [False, True])
+async def test_successor_that_ends_before_it_has_the_disk_is_noted_as_a_crash(tower, is_successor):
+    await tower.write_batches(1)
+    tower.log.has_successor = True
+    await tower.stop_process()
+    await tower.start_process(has_predecessor=is_successor)
+    assert ((await tower.query_log())[0].dropped is None) == is_successor
+
+
+async def test_unreadable_and_undeletable_index_costs_only_its_hour(tower, monkeypatch):
+    def fail_for_first_index(method):
+        def call_method(disk, name, *arguments):
+            if name == f"decisions/1_{START_S // 3600}.index":
+                raise OSError(errno.EUCLEAN, "injected")
+            return method(disk, name, *arguments)
+
+        return call_method
+
+    await tower.write_batches(1)
+    await tower.stop_process()
+    for name in ("get_size", "read_file", "delete_file"):
+        monkeypatch.setattr(FileDisk, name, fail_for_first_index(getattr(FileDisk, name)))
+    tower.time_s += 7200
+    await tower.start_process()
+    await tower.write_batches(1)
+    answer, records = await tower.query_log()
+    assert (len(records), answer.dropped) == (1000, DecisionCounts(START_MS, START_MS + 3_599_999, {"damaged": 0}))
+    monkeypatch.setattr(store, "MAX_HOUR_COUNT", 1)
+    await tower.write_batches(1)
+    assert not await check_account(tower, 2, since_ms=START_MS + 7_200_000)
+    assert "cannot delete" in tower.context.conditions["decision_log_incomplete"]
+
+
+async def test_surge_is_written_before_the_flush_interval_ends(tower, monkeypatch):
+    monkeypatch.setattr(writer, "FLUSH_INTERVAL_S", 1000)
+    assert await tower.log.wait_for_flush(20)
+    tower.add_decisions(32_000)
+    tower.history.seal_blocks()
+    await wait_until(lambda: tower.context.metrics["logged_decisions_total:rare_action"] == 640)
+
+
+async def test_repeated_upload_has_the_same_payload(tower):
+    blobs = []
+
+    async def call_method(machine_id, method, chunk, timeout_s):
+        blobs.append(chunk.header)
+        raise UnreachableError("injected")
+
+    query_responder = responder.QueryResponder(tower.context, Mock(call_method=call_method, chunk_bytes=99), tower.log)
+    async with run_components(query_responder):
+        for count in (1, 2):
+            tower.add_decisions()
+            query_responder.set_queries("machine", [DecisionQuery(1, "tower")])
+            await wait_until(lambda count=count: len(blobs) == count)
+    assert blobs[0] == blobs[1]

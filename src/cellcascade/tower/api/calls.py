@@ -8,7 +8,7 @@ from itertools import repeat
 import numpy as np
 
 from cellcascade.model.spec import Floats
-from cellcascade.protocol.client import DELIVERY_MARGIN_NS
+from cellcascade.protocol.client import DELIVERY_MARGIN_NS, ErrorCode
 from cellcascade.protocol.labelling import PendingCall, ResultT, get_fallback_reason, label_record, split_records
 from cellcascade.protocol.request_ids import allocate_request_ids
 from cellcascade.tower.api.http_admission import HttpAdmission
@@ -16,14 +16,24 @@ from cellcascade.tower.decisions.decider import Decider
 from cellcascade.tower.decisions.history import DecisionHistory
 from cellcascade.tower.decisions.request_queue import Request
 
+_ERROR_OFFSET = 16
+
 
 class Call(PendingCall):
-    def __init__(self, calls: "Calls", row_count: int, issued_ns: int, on_finished: Callable[["Call"], None]) -> None:
+    def __init__(
+        self,
+        calls: "Calls",
+        row_count: int,
+        issued_ns: int,
+        on_finished: Callable[["Call"], None],
+        queued_ns: int | None,
+    ) -> None:
         super().__init__(allocate_request_ids(row_count), issued_ns)
         self.on_finished = on_finished
         self.counted_records: dict[int, bytes] = {}
         """The records as the decision path has counted and logged them."""
         self._calls = calls
+        self._queued_ns = queued_ns
 
     def store_records(self, width: int, payload: bytes) -> None:
         age_ns, counted_records = self._calls.get_time_ns() - self._issued_ns, self.counted_records
@@ -32,8 +42,8 @@ class Call(PendingCall):
             counted_records[request_id] = record
             # Unlike a native client, this caller need not label again, so it gets the larger margin.
             self.add_record(request_id, is_provisional, label_record(record, None, age_ns + DELIVERY_MARGIN_NS))
-        if was_unanswered and len(counted_records) == row_count:
-            self._calls.admission.record_answer(row_count, age_ns)
+        if was_unanswered and len(counted_records) == row_count and self._queued_ns is not None:
+            self._calls.admission.record_answer(row_count, age_ns + self._issued_ns - self._queued_ns)
         if self._final_count == row_count:
             self._calls.finish_call(self)
 
@@ -56,11 +66,19 @@ class Calls:
         self._finished_calls: list[Call] = []
 
     def start_call(
-        self, decision_types: list[int], features: Floats, issued_ns: int, on_finished: Callable[[Call], None]
+        self,
+        decision_types: list[int],
+        features: Floats,
+        issued_ns: int,
+        on_finished: Callable[[Call], None],
+        queued_ns: int | None = None,
     ) -> None:
-        """Queue at least one row. `on_finished` runs after the step that gives the last row its final record."""
+        """Queue at least one row. `on_finished` runs after the step that gives the last row its final record.
+
+        The admission measures the tower's delay from `queued_ns`, and ignores the call if that is None.
+        """
         (row_count, width), now_ns = features.shape, self.get_time_ns()
-        call = Call(self, row_count, issued_ns, on_finished)
+        self._history.open_calls.add(call := Call(self, row_count, issued_ns, on_finished, queued_ns))
         rows = [features.tobytes()] if row_count == 1 else map(np.ndarray.tobytes, features)
         requests: list[Request] = list(zip(call.request_ids, repeat(issued_ns), decision_types, rows, strict=False))
         self._decider.queue_rows(width, requests, call.store_records, (now_ns, now_ns))
@@ -85,7 +103,14 @@ class Calls:
             sent_records = records
             return encode(local_records, records)
 
-        result = call.build_result(encode_records, self.get_time_ns, send)
+        try:
+            result = call.build_result(encode_records, self.get_time_ns, send)
+        except Exception:  # The caller gets no decision, and the log omits a record with any error.
+            for record in call.counted_records.values():
+                if not record[_ERROR_OFFSET]:
+                    error = bytes([ErrorCode.NOT_READY])
+                    self._history.replace_record(record[:_ERROR_OFFSET] + error + record[_ERROR_OFFSET + 1 :])
+            raise
         for request_id, record in zip(call.request_ids, sent_records, strict=True):
             if record != call.counted_records[request_id]:  # It became a fallback after it was counted.
                 self._metrics[f"fallbacks_total:{get_fallback_reason(record).name.lower()}"] += 1
@@ -95,4 +120,5 @@ class Calls:
     def _report_finished_calls(self) -> None:
         calls, self._finished_calls = self._finished_calls, []
         for call in calls:
+            self._history.open_calls.remove(call)
             call.on_finished(call)

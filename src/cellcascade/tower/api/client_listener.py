@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import errno
 import itertools
 import socket
+from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
 from operator import attrgetter
@@ -19,6 +21,7 @@ from cellcascade.protocol.client import (
     FrameDecoder,
     FrameKind,
     FrameRun,
+    Records,
     encode_frame,
     get_decision_struct,
 )
@@ -67,6 +70,9 @@ class ClientConnection:
         self.client_schema = ClientSchema()
         self.schema: Schema | None = None
         """The schema that was last announced to the client."""
+        self.held_outcomes = deque[tuple[ClientSchema, Records]]()
+        """The outcome frames that have no STATUS yet."""
+        self.held_bytes = 0
         self.is_suspended = False
         """Whether the client's further bytes are left to the next process."""
         self._forward_frame: Callable[[bytes], None] | None = None
@@ -126,17 +132,23 @@ class ClientConnection:
         elif self._unsent and not was_blocked:
             self._loop.add_writer(self.socket.fileno(), self._handle_writable)
 
+    def can_export(self) -> bool:
+        """An unwritable connection is read to its end instead."""
+        return self.is_writable and not (self.backlog and self.is_readable) and not self.held_outcomes
+
     def export_state(self, connection_id: int, forward_frame: Callable[[bytes], None]) -> NativeConnectionState:
         """After `close`, the responses that are still due go to `forward_frame`."""
         self._forward_frame = forward_frame
         buffers = self._decoder.partial_frame, bytes(self._unsent)
         times = self._get_empty_time_ns(), self.poll_credit
-        return NativeConnectionState(connection_id, *buffers, self.client_schema, self.schema, *times)
+        return NativeConnectionState(connection_id, *buffers, self.client_schema, self.schema, *times, self.is_readable)
 
     def restore_state(self, state: NativeConnectionState) -> None:
         self._decoder.partial_frame, self.client_schema = state.partial_frame, state.client_schema
         self.schema, self._empty_ns, self.poll_credit = state.schema, state.empty_ns, state.poll_credit
         self.write_bytes(state.unsent)
+        if not state.is_readable:
+            self.stop_reading()
 
     def disconnect_client(self) -> None:
         """End the connection for the client, but read what it has already sent, which may include outcomes."""
@@ -164,7 +176,7 @@ class ClientConnection:
 
     def _close_when_idle(self) -> None:
         """Close after two intervals with nothing to write. One could end in a stall, before the waiting rows' step."""
-        self._idle_check_count = 0 if self._unsent else self._idle_check_count + 1
+        self._idle_check_count = 0 if self._unsent or self.held_outcomes else self._idle_check_count + 1
         if self._idle_check_count > 2:
             self.close()
         elif self.socket.fileno() >= 0:
@@ -243,7 +255,7 @@ class ClientListener:
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
-        listener = self.listener = self.listener or self._bind_socket()
+        listener = self.listener = self._open_listener()
         with listener:
             try:
                 while not self._is_released:
@@ -281,7 +293,7 @@ class ClientListener:
         while self._connections:
             for connection in sorted(self._connections, key=attrgetter("last_active_ns"), reverse=True):
                 connection.is_suspended = True
-                if connection.is_readable and connection.is_writable and not connection.backlog and is_ready():
+                if connection.can_export() and is_ready():
                     connection_id = next(connection_ids)
                     state = connection.export_state(connection_id, partial(forward_frame, connection_id))
                     send_state(state, connection.socket.fileno())
@@ -303,6 +315,25 @@ class ClientListener:
         self._connections.append(connection)
         asyncio.get_running_loop().call_soon(self._handle_readable, connection)
         return connection
+
+    def _open_listener(self) -> socket.socket:
+        """Keep a predecessor's listener, unless the socket file has been deleted or the path has changed."""
+        if (adopted := self.listener) is None:
+            return self._bind_socket()
+        with socket.socket(socket.AF_UNIX) as probe:
+            probe.setblocking(False)
+            if probe.connect_ex(str(self._socket_path)) not in (errno.ENOENT, errno.ECONNREFUSED):
+                return adopted
+        try:
+            listener = self._bind_socket()
+        except InputError as error:  # The adopted connections must still get their answers.
+            self._context.set_condition("client_listen_failed", str(error))
+            return adopted
+        with adopted, contextlib.suppress(OSError):
+            while True:
+                (client_socket := adopted.accept()[0]).setblocking(False)
+                self._add_connection(client_socket)
+        return listener
 
     def _bind_socket(self) -> socket.socket:
         return bind_unix_socket(self._socket_path)

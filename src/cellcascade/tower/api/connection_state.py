@@ -18,6 +18,7 @@ class NativeConnectionState(msgspec.Struct, tag=True):
     schema: Schema | None
     empty_ns: int
     poll_credit: int
+    is_readable: bool = True
 
 
 class LateFrames(msgspec.Struct, tag=True):

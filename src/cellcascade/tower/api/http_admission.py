@@ -12,6 +12,8 @@ _MAX_SMALL_REQUEST_ROWS = 32
 _LATE_LATENCY_NS, _TARGET_LATENCY_NS = 55_000_000, 30_000_000
 _STATE_DELAY_NS = 200_000_000
 """The limit starts after all answers have been late for this long, and ends after this long without a refusal."""
+_IDLE_TIME_NS = 30_000_000
+"""The limit also ends if no request has arrived or been answered for this long."""
 _MIN_REQUEST_LIMIT = 8
 
 
@@ -25,13 +27,16 @@ class HttpAdmission:
         self._admitted_count = 0
         """In the current iteration."""
         self._late_since_ns: int | None = None
-        self._answer_ns = self._limit_end_ns = 0
+        self._answer_ns = self._request_ns = self._limit_end_ns = 0
 
-    def admit_request(self) -> bool:
+    def admit_request(self, arrival_ns: int) -> bool:
+        """`arrival_ns` is the time of the request's last byte."""
         if self._request_limit == math.inf:
             return True
-        if (now_ns := self._get_time_ns()) > self._limit_end_ns:
-            self._request_limit = math.inf
+        idle_ns = arrival_ns - max(self._request_ns, self._answer_ns)
+        self._request_ns = now_ns = self._get_time_ns()
+        if now_ns > self._limit_end_ns or idle_ns > _IDLE_TIME_NS:
+            self._request_limit, self._late_since_ns = math.inf, None
         if self._admitted_count < self._request_limit:
             if not self._admitted_count:
                 asyncio.get_running_loop().call_soon(self._finish_iteration)
@@ -43,7 +48,7 @@ class HttpAdmission:
         return False
 
     def record_answer(self, row_count: int, latency_ns: int) -> None:
-        """The tower has its own answer to each row of a request, `latency_ns` after the request arrived."""
+        """The tower has its own answer to each row of a request, `latency_ns` after its last byte arrived."""
         if row_count > _MAX_SMALL_REQUEST_ROWS:
             return
         now_ns, limit = self._get_time_ns(), self._request_limit
@@ -54,7 +59,7 @@ class HttpAdmission:
             self._late_since_ns = now_ns
         elif now_ns > self._late_since_ns + _STATE_DELAY_NS:
             limit, self._limit_end_ns = min(limit, _MIN_REQUEST_LIMIT), now_ns + _STATE_DELAY_NS
-        limit += 1 / limit if latency_ns < _TARGET_LATENCY_NS else -1 / 4
+        limit += max(1 - latency_ns / _TARGET_LATENCY_NS, 1 / limit) if latency_ns < _TARGET_LATENCY_NS else -1 / 4
         self._request_limit, self._answer_ns = max(limit, _MIN_REQUEST_LIMIT), now_ns
 
     def _finish_iteration(self) -> None:

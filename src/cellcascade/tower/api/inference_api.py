@@ -28,6 +28,7 @@ from cellcascade.tower.api.inference_metadata import (
 from cellcascade.tower.api.inference_tensors import DTYPES, InferenceRequest, decode_request, encode_response
 from cellcascade.tower.api.peer_access import PeerLookupError, is_peer_permitted
 from cellcascade.tower.api.service import DecisionService
+from cellcascade.tower.decisions.outcomes_by_id import RESTORE_POLL_INTERVAL_S
 
 DECISION_TYPES = {decision_type.label: decision_type for decision_type in DecisionType}
 SOURCE_NAMES = {source.value: source.name.lower() for source in Source}
@@ -86,8 +87,8 @@ class InferenceApi:
         return build_json_response(describe_configuration(*self._find_model(request)))
 
     def _request_decisions(self, request: Request) -> Response | None:
-        calls = self._service.calls
-        if request.head.is_keep_alive and not request.is_pipelined and not calls.admission.admit_request():
+        calls, is_limited = self._service.calls, request.head.is_keep_alive and not request.is_pipelined
+        if is_limited and not calls.admission.admit_request(request.complete_ns):
             return _REFUSAL
         body = self._get_body(request, ErrorCode.WRONG_FEATURE_COUNT)
         model, decision_type = self._find_model(request)
@@ -106,7 +107,9 @@ class InferenceApi:
 
         # An HTTP client has no provisional answer to fall back to, so the age includes a second delivery margin.
         issued_ns = request.arrival_ns - DELIVERY_MARGIN_NS
-        calls.start_call([decision_type] * len(features), features, issued_ns, send_decisions)
+        # The time of a slow upload, or behind the client's own requests, says nothing of the tower's load.
+        queued_ns = None if request.is_pipelined else request.complete_ns - DELIVERY_MARGIN_NS
+        calls.start_call([decision_type] * len(features), features, issued_ns, send_decisions, queued_ns)
         return None
 
     def _decode_rows(self, request: Request, body: bytes, model: ServedModel) -> tuple[InferenceRequest, Floats]:
@@ -142,8 +145,11 @@ class InferenceApi:
             if inputs.keys() == {"request_id"}:
                 if (request_ids := inputs["request_id"].ravel()).dtype.kind == "f":
                     raise InputError("input 'request_id' has a floating-point datatype; expected UINT64 or INT64")
-                arguments = model.schema, client_schema, request_ids.tolist(), labels, decision_type
-                return build_json_response({"row_count": self._service.outcome_resolver.add_labels(*arguments)})
+                resolver, id_list = self._service.outcome_resolver, request_ids.tolist()
+                while resolver.must_wait(id_list):  # No generation is activated meanwhile.
+                    await asyncio.sleep(RESTORE_POLL_INTERVAL_S)
+                row_count = resolver.add_labels(model.schema, client_schema, id_list, labels, decision_type)
+                return build_json_response({"row_count": row_count})
             decision_types = np.full(len(labels), decision_type, np.uint8)
             rows = client_schema.assemble_outcomes(model.schema, decision_types, inputs, labels)
             self._service.add_outcomes(rows)

@@ -1,5 +1,6 @@
 """Answers the frames of the native client protocol."""
 
+import asyncio
 from collections.abc import Iterator
 from functools import lru_cache
 from typing import Protocol
@@ -23,12 +24,14 @@ from cellcascade.protocol.client import (
     get_request_struct,
 )
 from cellcascade.tower.api.client_listener import MAX_STEP_ROWS, ClientConnection
-from cellcascade.tower.decisions.outcomes_by_id import OutcomeResolver
+from cellcascade.tower.decisions.outcomes_by_id import RESTORE_POLL_INTERVAL_S, OutcomeResolver
 from cellcascade.tower.decisions.request_queue import Arrival
 from cellcascade.tower.row import DecisionSink
 
 MAX_CLIENT_SCHEMA_BYTES = 256 << 10
 _FRAME_COST_ROWS = 8
+_MAX_HELD_BYTES, _FRAME_COST_BYTES = 4 << 20, 256
+"""Above this size of a connection's `held_outcomes`, the oldest frames wait no longer for their decisions."""
 
 
 class Backend(Protocol):
@@ -74,10 +77,7 @@ class NativeApi:
                 _check_payload_size(payloads[0], dtype.itemsize)
                 for payload in payloads:
                     self._announce_schema(connection)
-                    code, message = self._add_outcomes(connection, np.frombuffer(payload, dtype))
-                    if code:
-                        self._service.count_errors(code)
-                    connection.write_frame(FrameKind.STATUS, code, message.encode())
+                    self._queue_outcomes(connection, np.frombuffer(payload, dtype))
                     id_count = len(payload) // dtype.itemsize if kind == FrameKind.OUTCOMES_BY_ID else 0
                     yield max(_FRAME_COST_ROWS, len(connection.client_schema.inputs), id_count)
             elif kind == FrameKind.CLIENT_SCHEMA:
@@ -105,8 +105,34 @@ class NativeApi:
             width, payload = model.feature_count, records.tobytes()
         self._service.queue_requests(width, payload, sink, (connection.earliest_arrival_ns, connection.last_active_ns))
 
-    def _add_outcomes(self, connection: ClientConnection, records: Records) -> tuple[ErrorCode, str]:
-        model, client_schema = self._service.active, connection.client_schema
+    def _queue_outcomes(self, connection: ClientConnection, records: Records) -> None:
+        """Frames get their STATUS in order. One that waits for a predecessor's decisions delays no request."""
+        connection.held_outcomes.append((connection.client_schema, records))
+        connection.held_bytes += records.nbytes + _FRAME_COST_BYTES
+        if len(connection.held_outcomes) == 1:
+            self._poll_outcomes(connection)
+        while connection.held_bytes > _MAX_HELD_BYTES:
+            self._answer_outcomes(connection)
+
+    def _poll_outcomes(self, connection: ClientConnection) -> None:
+        records, resolver = connection.held_outcomes[0][1], self._service.outcome_resolver
+        if records.dtype is OUTCOME_BY_ID_DTYPE and resolver.must_wait(records["request_id"].tolist()):
+            asyncio.get_running_loop().call_later(RESTORE_POLL_INTERVAL_S, self._poll_outcomes, connection)
+            return
+        self._answer_outcomes(connection)
+        if connection.held_outcomes:
+            asyncio.get_running_loop().call_soon(self._poll_outcomes, connection)
+
+    def _answer_outcomes(self, connection: ClientConnection) -> None:
+        client_schema, records = connection.held_outcomes.popleft()
+        connection.held_bytes -= records.nbytes + _FRAME_COST_BYTES
+        code, message = self._add_outcomes(client_schema, records)
+        if code:
+            self._service.count_errors(code)
+        connection.write_frame(FrameKind.STATUS, code, message.encode())
+
+    def _add_outcomes(self, client_schema: ClientSchema, records: Records) -> tuple[ErrorCode, str]:
+        model = self._service.active
         if model is None:
             return ErrorCode.NOT_READY, ErrorCode.NOT_READY.format_message(0)
         try:

@@ -12,6 +12,7 @@ from cellcascade.generation.manifest import Manifest
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, LabelledRows, Model
 from cellcascade.node.context import NodeContext
+from cellcascade.node.process import run_isolated
 from cellcascade.protocol.client import ErrorCode, Records, get_decision_dtype
 from cellcascade.telemetry.actions import ACTION_KEYS
 from cellcascade.telemetry.escalations import EscalationAccount
@@ -67,7 +68,7 @@ class DecisionService:
         return self._decider.active
 
     async def run(self) -> None:
-        monitor = asyncio.create_task(self._monitor_model())
+        monitor = asyncio.create_task(run_isolated(self._context, "ModelHealth", self._monitor_model))
         try:
             await self.listener.run()
         finally:

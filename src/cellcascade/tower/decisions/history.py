@@ -5,7 +5,7 @@ import math
 import struct
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import chain, groupby, starmap
+from itertools import chain, count, groupby, starmap
 from operator import attrgetter, itemgetter
 
 import msgspec
@@ -16,6 +16,7 @@ from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import Records, get_decision_dtype
 from cellcascade.protocol.labelling import split_records
+from cellcascade.tower.decisions.request_index import RequestIndex
 from cellcascade.tower.row import UncertainRow
 
 SEAL_INTERVAL_S = 1.0
@@ -25,6 +26,7 @@ _PEAK_MARGIN = 2
 """Above this multiple of the tower's peak rate, the window gets shorter, which bounds its memory."""
 _MAX_NEW_BYTES, _MAX_NEW_BATCHES = 1 << 16, 32
 """Limit what one pass copies, and so the time for which it occupies the event loop."""
+_block_keys = count()
 _pack_time = struct.Struct("<q").pack
 _get_decision_type, _get_features = attrgetter("decision_type"), attrgetter("features")
 
@@ -51,6 +53,7 @@ class Block(msgspec.Struct, dict=True, eq=False):
     def __post_init__(self) -> None:
         self._row_indices: dict[int, int] = {}
         self._indexed_count = 0
+        self.key = next(_block_keys)
 
     def add_rows(
         self, records: Sequence[bytes], decision_types: bytes, features: Iterable[bytes], times_s: Sequence[float]
@@ -68,7 +71,7 @@ class Block(msgspec.Struct, dict=True, eq=False):
         return np.frombuffer(self.records, get_decision_dtype(self.width))
 
     def index_rows(self) -> dict[int, int]:
-        """Return the row index of each request ID, or AMBIGUOUS. A tower that needs no index builds none."""
+        """Return the row index of each request ID, or AMBIGUOUS. RequestIndex covers the sealed blocks."""
         indices = self._row_indices
         if (start := self._indexed_count) < len(self.decision_types):
             for index, request_id in enumerate(self.get_records()["request_id"][start:].tolist(), start):
@@ -76,13 +79,23 @@ class Block(msgspec.Struct, dict=True, eq=False):
             self._indexed_count = len(self.decision_types)
         return indices
 
+    def clear_index(self) -> None:
+        self._row_indices, self._indexed_count = {}, 0
+
 
 class DecisionHistory:
     """Records decisions only while it runs, because `run` is what frees them."""
 
     def __init__(self, context: NodeContext) -> None:
         self.on_sealed: Callable[[Block], None] = lambda block: None
+        self.is_restoring = False
+        """Whether blocks of a predecessor can still arrive."""
+        self.open_calls: set[object] = set()
+        """The calls inside this process whose records `replace_record` can still change."""
         self._context = context
+        self._expiry_start_s = -math.inf
+        self._index = RequestIndex()
+        self._indexed_blocks: dict[int, Block] = {}
         self._new_answers: list[tuple[ServedModel, bytes, bytes, bytes, float]] = []
         self._new_bytes = 0
         self._new_final_records: list[tuple[ServedModel, bytes, list[UncertainRow], float]] = []
@@ -125,7 +138,7 @@ class DecisionHistory:
         return self._blocks
 
     def replace_record(self, record: bytes) -> None:
-        """Replace the final record that has the request ID of `record`, which the tower has just labelled as late."""
+        """Replace the final record that has the request ID of `record`, which has become late or an error."""
         request_id, size_bytes = int.from_bytes(record[:8], "little"), len(record)
         for block in reversed(self.list_blocks()):
             if (index := block.index_rows().get(request_id, AMBIGUOUS)) != AMBIGUOUS:
@@ -134,6 +147,20 @@ class DecisionHistory:
                 if block.is_final or not is_provisional:
                     block.records[span] = record
                     return
+
+    def find_rows(self, request_ids: Sequence[int]) -> dict[int, tuple[Block, int]]:
+        """By index in `request_ids`, return the block and the row index, or AMBIGUOUS, of each ID in the window."""
+        self.list_blocks()
+        ids = np.array([max(request_id, 0) for request_id in request_ids], np.uint64)
+        matches = [(index, self._indexed_blocks[key], row) for index, key, row in self._index.find_rows(ids)]
+        for block in self._open_blocks.values():
+            if not block.is_final:
+                rows = block.index_rows()
+                matches += [(index, block, rows[key]) for index, key in enumerate(request_ids) if key in rows]
+        found: dict[int, tuple[Block, int]] = {}
+        for index, block, row in matches:
+            found[index] = block, AMBIGUOUS if index in found else row
+        return found
 
     async def run(self) -> None:
         self._is_running = True
@@ -150,16 +177,31 @@ class DecisionHistory:
         row_counts = [0 if block.is_final else len(block.decision_types) for block in self.list_blocks()]
         for block in self._open_blocks.values():
             block.sealed_s = now_s
+            self._index_block(block)
             self.on_sealed(block)
         self._open_blocks.clear()
         window_s, tower = fleet.decision_log.outcome_window_s, fleet.towers_by_id.get(self._context.node_id)
         peak_rate = max(tower.peak_decisions_per_s if tower else 0, _MIN_PEAK_DECISIONS_PER_S)
         excess_count = sum(row_counts) - _PEAK_MARGIN * peak_rate * window_s
+        expiry_s, freed_keys = now_s - window_s if now_s > self._expiry_start_s else -math.inf, set()
         for row_count in row_counts:
-            if row_count > excess_count and self._blocks[0].sealed_s > now_s - window_s:
+            if row_count > excess_count and self._blocks[0].sealed_s > expiry_s:
                 break
             excess_count -= row_count
-            self._blocks.popleft()
+            freed_keys.add(key := self._blocks.popleft().key)
+            self._indexed_blocks.pop(key, None)
+        self._index.remove_blocks(freed_keys)
+
+    def suspend_expiry(self) -> None:
+        """During a handover, an outcome can wait for its decision, which must not expire meanwhile."""
+        self._expiry_start_s = math.inf
+
+    def start_restoring(self) -> None:
+        self.is_restoring = True
+        self.suspend_expiry()
+
+    def finish_restoring(self) -> None:
+        self.is_restoring, self._expiry_start_s = False, asyncio.get_running_loop().time() + SEAL_INTERVAL_S
 
     def encode_window(self) -> Iterator[bytes]:
         """Return the arguments of `restore_block`, with which a successor on this machine accepts outcomes by ID."""
@@ -167,7 +209,17 @@ class DecisionHistory:
         return map(msgspec.msgpack.encode, [block for block in reversed(self._blocks) if not block.is_final])
 
     def restore_block(self, data: bytes) -> None:
-        self._blocks.appendleft(msgspec.msgpack.decode(data, type=Block))
+        block = msgspec.msgpack.decode(data, type=Block)
+        if self._blocks and self._blocks[0].schema == block.schema:  # Outcomes are grouped by the schema object.
+            block.schema = self._blocks[0].schema
+        self._blocks.appendleft(block)
+        self._index_block(block)
+
+    def _index_block(self, block: Block) -> None:
+        block.clear_index()
+        if not block.is_final:
+            self._indexed_blocks[block.key] = block
+            self._index.add_block(block.key, block.get_records()["request_id"])
 
     def _get_open_block(self, model: ServedModel, is_final: bool) -> Block:
         if (block := self._open_blocks.get((model, is_final))) is None:

@@ -1,8 +1,10 @@
 """A bounded, uniform sample of a tower's outcomes."""
 
 from random import Random
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cellcascade.background.shared_memory import allocate_buffers
 from cellcascade.model.format.rows import concatenate_rows, select_rows
@@ -10,6 +12,14 @@ from cellcascade.model.spec import LabelledRows
 from cellcascade.model.training.update import draw_random_integers
 
 _MAX_PENDING_ROWS = 512
+
+
+class OutcomeSample(NamedTuple):
+    rows: LabelledRows
+    """A uniform sample of `outcome_count` outcomes."""
+    outcome_count: int
+    first_generation: int
+    """The generation that was active at the first of them."""
 
 
 class OutcomeReservoir:
@@ -38,6 +48,18 @@ class OutcomeReservoir:
             self._sample_pending_rows()
         return select_rows(self._rows, slice(self.added_count))
 
+    def merge_sample(self, rows: LabelledRows, outcome_count: int) -> None:
+        """Add `outcome_count` outcomes, of which `rows` is a uniform sample. A small sample lowers the capacity."""
+        parts, counts = (self.get_rows(), rows), (self.added_count, outcome_count)
+        if len(rows) < outcome_count:
+            self._rows = select_rows(self._rows, slice(len(rows)))
+        self.added_count = self._sampled_count = sum(counts)
+        generator, size = np.random.default_rng(self._random.getrandbits(64)), min(len(self._rows), sum(counts))
+        own_count = np.count_nonzero(generator.choice(sum(counts), size, replace=False) < counts[0])
+        selections = zip(parts, (own_count, size - own_count), strict=True)
+        merged = concatenate_rows([select_rows(part, generator.permutation(len(part))[:n]) for part, n in selections])
+        self._store_rows(slice(size), merged)
+
     def _sample_pending_rows(self) -> None:
         rows, capacity = concatenate_rows(self._pending), len(self._rows)
         indices = np.arange(self._sampled_count, self.added_count)
@@ -47,6 +69,9 @@ class OutcomeReservoir:
             indices = np.where(indices < capacity, indices, drawn)
             is_kept = indices < capacity
             rows, indices = select_rows(rows, is_kept), indices[is_kept]
+        self._store_rows(indices, rows)
+
+    def _store_rows(self, indices: slice | NDArray[np.intp], rows: LabelledRows) -> None:
         self._rows.decision_types[indices] = rows.decision_types
         self._rows.features[indices] = rows.features
         self._rows.labels[indices] = rows.labels

@@ -1,10 +1,12 @@
 """Collects a tower's outcomes and turns them into one delta per period."""
 
 import asyncio
+import contextlib
 import math
 import time
 from collections.abc import Awaitable, Callable, Generator
 from random import Random
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -17,7 +19,9 @@ from cellcascade.delta.records import DeltaContent
 from cellcascade.delta.sample import UNKNOWN_ORIGIN, SampleOrigin
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
-from cellcascade.model.format.rows import check_rows, concatenate_rows, select_rows
+from cellcascade.model.format.rows import check_rows, select_rows
+from cellcascade.model.schema import Schema
+from cellcascade.model.schema_change import convert_features, list_breaking_changes
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import Floats, LabelledRows, Model
 from cellcascade.model.training.anchors import MAX_ANCHOR_ROWS
@@ -31,15 +35,25 @@ from cellcascade.model.training.update import (
 from cellcascade.node.context import NodeContext
 from cellcascade.node.intervals import sleep_interval
 from cellcascade.tower.deltas.objective import PLAIN_OBJECTIVE, Objective, encode_requests, prepare_objective
-from cellcascade.tower.deltas.reservoir import OutcomeReservoir
+from cellcascade.tower.deltas.reservoir import OutcomeReservoir, OutcomeSample
 from cellcascade.tower.deltas.scoring import OutcomeScorer, measure_excess_loss
 from cellcascade.tower.deltas.tower_model import TowerModel
 
 _REQUEST_SAMPLES_PER_PERIOD = 8
 
 
+class _Training(NamedTuple):
+    manifest: Manifest
+    schema: Schema
+    sample: OutcomeSample
+
+
 class TowerTrainer:
-    """At the end of each period, trains a copy of the active model on the period's outcomes and seals the change."""
+    """At the end of each period, trains a copy of the active model on the period's outcomes and seals the change.
+
+    Invariant: each accepted outcome is represented in the reservoir, in `_training` or in a durable delta, unless a
+    successor has taken it or `_discard_sample` has counted it.
+    """
 
     def __init__(self, context: NodeContext, seal_delta: Callable[[DeltaContent, str], Awaitable[object]]) -> None:
         self.scorer = OutcomeScorer(context)
@@ -49,8 +63,10 @@ class TowerTrainer:
         self._seal_delta = seal_delta
         self._active: tuple[Manifest, Model, TowerModel] | None = None
         self._reservoir: OutcomeReservoir | None = None
-        self._training: tuple[int, LabelledRows] | None = None
-        """The lineage and the rows of the training in progress."""
+        self._training: _Training | None = None
+        """Set until the delta is on the disk."""
+        self._is_not_sealing = asyncio.Event()
+        self._is_not_sealing.set()
         self._first_generation = 0
         """The generation that was active when the reservoir got its first row."""
         self._objective = PLAIN_OBJECTIVE
@@ -58,10 +74,11 @@ class TowerTrainer:
         """By decision type, a sample of the recent requests, newest first."""
 
     def set_generation(self, manifest: Manifest, model: Model, served_model: TowerModel) -> None:
-        if self._active is not None and self._active[0].lineage != manifest.lineage:
-            self._reservoir = None  # An import may have another schema, and these outcomes may have caused a rollback.
+        previous, self._active = self._active, (manifest, model, served_model)
+        if previous is not None and previous[0].lineage != manifest.lineage:
             self._objective, self._requests = PLAIN_OBJECTIVE, {}
-        self._active = manifest, model, served_model
+            if sample := self._take_sample():
+                self._return_sample(previous[0], previous[2].schema, sample)
         self.scorer.set_model(served_model)
 
     def get_scores(self) -> Scores:
@@ -73,29 +90,76 @@ class TowerTrainer:
         if self._active is None:
             return
         check_rows(rows, self._active[1].spec)
-        feature_count = rows.features.shape[1]
+        self._get_reservoir(rows.features.shape[1], self._active[0].number).add_rows(rows)
+        self.scorer.add_outcomes(rows)
+
+    def add_sample(self, sample: OutcomeSample) -> None:
+        """Merge `sample`, which has the active schema, into the current period's outcomes."""
+        reservoir = self._get_reservoir(sample.rows.features.shape[1], sample.first_generation)
+        reservoir.merge_sample(sample.rows, sample.outcome_count)
+
+    def take_outcomes(self) -> OutcomeSample | None:
+        """Remove and return the outcomes of the current period, and of a training that has not begun to seal."""
+        if self._is_not_sealing.is_set():
+            self._abandon_training()
+        return self._take_sample()
+
+    async def take_unsealed_outcomes(self, timeout_s: float) -> OutcomeSample | None:
+        """Like `take_outcomes`, with those of a delta whose write fails or does not end within `timeout_s`."""
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._is_not_sealing.wait(), timeout_s)
+        self._abandon_training()
+        return self._take_sample()
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self.scorer.run())
+                tasks.create_task(self._sample_requests())
+                tasks.create_task(self._produce_deltas())
+        finally:
+            if sample := self.take_outcomes():
+                self._discard_sample(sample, "the tower stops without a handover")
+
+    def _get_reservoir(self, feature_count: int, generation: int) -> OutcomeReservoir:
         if self._reservoir is None:
             capacity = self._context.fleet.learning.max_outcome_rows
             self._reservoir = OutcomeReservoir(capacity, feature_count, self._context.random)
-            self._first_generation = self._active[0].number
+            self._first_generation = generation
         if feature_count != self._reservoir.feature_count:
             raise InputError(f"outcomes have {feature_count} features; expected {self._reservoir.feature_count}")
-        self._reservoir.add_rows(rows)
-        self.scorer.add_outcomes(rows)
+        self._first_generation = min(self._first_generation, generation)
+        return self._reservoir
 
-    def take_outcomes(self) -> LabelledRows | None:
-        """Remove and return the samples of the current period and of a training in progress, which seals no delta."""
-        parts = [self._reservoir.get_rows()] if self._reservoir else []
-        if self._training and self._active and self._training[0] == self._active[0].lineage:
-            parts.append(self._training[1])
-        self._reservoir = self._training = None
-        return concatenate_rows(parts) if parts else None
+    def _take_sample(self) -> OutcomeSample | None:
+        reservoir, self._reservoir = self._reservoir, None
+        return OutcomeSample(reservoir.get_rows(), reservoir.added_count, self._first_generation) if reservoir else None
 
-    async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.scorer.run())
-            tasks.create_task(self._sample_requests())
-            tasks.create_task(self._produce_deltas())
+    def _abandon_training(self) -> None:
+        training, self._training = self._training, None
+        if training:
+            self._return_sample(*training)
+
+    def _return_sample(self, manifest: Manifest, schema: Schema, sample: OutcomeSample) -> None:
+        """Add `sample`, which was collected up to `manifest`, unless the active generation must not train on it."""
+        assert self._active
+        active_manifest, model, served_model = self._active
+        try:
+            if active_manifest.lineage != manifest.lineage and _has_rollback_between(manifest, active_manifest):
+                raise InputError("they may have caused a rollback")
+            if schema != served_model.schema:
+                if changes := list_breaking_changes(served_model.schema, schema):
+                    raise InputError(f"the schema has changed: {changes[0]}")
+                features = convert_features(sample.rows.features, schema, served_model.schema)
+                sample = sample._replace(rows=LabelledRows(sample.rows.decision_types, features, sample.rows.labels))
+            check_rows(sample.rows, model.spec)
+            self.add_sample(sample)
+        except InputError as error:
+            self._discard_sample(sample, str(error))
+
+    def _discard_sample(self, sample: OutcomeSample, reason: str) -> None:
+        self._context.metrics["discarded_outcomes_total"] += sample.outcome_count
+        self._context.log.emit_event("outcomes_discarded", "warning", outcome_count=sample.outcome_count, reason=reason)
 
     async def _sample_requests(self) -> None:
         while True:
@@ -121,15 +185,16 @@ class TowerTrainer:
         settings = self._context.fleet.learning
         if self._active is None or self._reservoir is None or self._reservoir.added_count < settings.min_outcome_rows:
             return
-        manifest, model, served_model = self._active
+        (manifest, model, served_model), sample = self._active, self._take_sample()
+        assert sample
         origin = SampleOrigin(
-            self._context.node_id, self._reservoir.added_count, self._first_generation, 0.0, end_unix_s=time.time()
+            self._context.node_id, sample.outcome_count, sample.first_generation, 0.0, end_unix_s=time.time()
         )
-        rows, self._reservoir, seed = self._reservoir.get_rows(), None, self._context.random.getrandbits(64)
-        arguments = model, manifest.number, manifest.lineage, rows, settings, seed, origin
+        seed = self._context.random.getrandbits(64)
+        arguments = model, manifest.number, manifest.lineage, sample.rows, settings, seed, origin
         self._add_requests()
         preserved = dict(self._requests), self._objective
-        self._training = manifest.lineage, rows
+        self._training = _Training(manifest, served_model.schema, sample)
         try:
             content, objective = await run_long_job(
                 settings.training_cpu_share, _train_period, served_model.background_copy, *arguments, *preserved
@@ -137,18 +202,30 @@ class TowerTrainer:
         except Exception as error:  # Divergence or a faulty trainer plug-in must not stop decisions.
             self._context.log.emit_event("training_failed", "error", generation=manifest.number, error=repr(error))
             self._context.metrics["training_failures_total"] += 1
+            if self._training:
+                self._training = None
+                self._discard_sample(sample, "their training has failed")
             return
-        finally:
-            is_taken, self._training = self._training is None, None
-        if is_taken:
+        if self._training is None:
             return
         if self._active[0].lineage == manifest.lineage:
             self._objective = objective
         self._context.metrics["trained_rows_total"] += content.row_count
+        self._is_not_sealing.clear()
         try:
             await self._seal_delta(content, manifest.provenance.fleet_token)
+            self._training = None
         except OSError as error:
             self._context.log.emit_event("delta_seal_failed", "warning", error=str(error))
+            self._abandon_training()
+        finally:
+            self._is_not_sealing.set()
+
+
+def _has_rollback_between(earlier: Manifest, later: Manifest) -> bool:
+    """A tower can skip the rollback's own generation."""
+    ranges = later.provenance.discarded_ranges
+    return later.kind == "rollback" or any(restores <= earlier.number < number for restores, number in ranges)
 
 
 def _train_period(

@@ -72,6 +72,10 @@ Message = Status | Offer | Grant | Commit | Refusal | Transfer
 _DECODER = msgspec.msgpack.Decoder(Message)
 
 
+class InvalidMessageError(InputError):
+    """The channel has skipped one message, and can read the next."""
+
+
 class Channel:
     def __init__(self, connection: socket.socket) -> None:
         connection.setblocking(False)
@@ -104,18 +108,23 @@ class Channel:
         body = self._data[_HEADER.size : end]
         del self._data[:end]
         try:
-            return _DECODER.decode(body), self._descriptors.popleft() if descriptor_count else None
+            descriptor = self._descriptors.popleft() if descriptor_count else None
+            return _DECODER.decode(body), descriptor
         except (*DECODE_ERRORS, IndexError) as error:
-            raise InputError(f"the other process sent an invalid handover message: {error}") from error
+            raise InvalidMessageError(f"the other process sent an invalid handover message: {error}") from error
 
-    def kill_peer(self) -> None:
-        """The peer must not have closed the channel, because its process ID could then be reused."""
+    def kill_peer(self) -> bool:
+        """Return whether the signal was sent. The peer must not have closed the channel, or its ID could be reused."""
         if self.peer_pid not in (0, os.getpid()):
             with contextlib.suppress(OSError):
                 os.kill(self.peer_pid, signal.SIGKILL)
+                return True
+        return False
 
     def close(self) -> None:
         self._discard_unsent()
+        while self._descriptors:  # Of a message that the sender's exit has truncated.
+            os.close(self._descriptors.pop())
         self.socket.close()
 
     async def _read_bytes(self, size_bytes: int) -> None:

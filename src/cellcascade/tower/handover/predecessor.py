@@ -5,15 +5,18 @@ import contextlib
 import math
 import os
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
+
+import msgspec
 
 from cellcascade.background.pacing import lower_priority, move_to_cpu_of
 from cellcascade.errors import InputError
 from cellcascade.link.budget.tower_budget import BudgetPart
 from cellcascade.node.limits import measure_available_bytes
 from cellcascade.node.service_manager import announce_main_process, store_socket
-from cellcascade.tower.daemon import Tower, TowerState
+from cellcascade.tower.api.connection_state import NativeConnectionState
+from cellcascade.tower.daemon import SendState, Tower, TowerState
 from cellcascade.tower.handover.channel import (
     Channel,
     Commit,
@@ -32,7 +35,7 @@ SESSION_TIMEOUT_S = 10.0
 LENDING_TIMEOUT_S = 30.0
 """The serving process transfers nothing while it lends, so a rollback that needs a download waits."""
 DRAIN_TIMEOUT_S = 5.0
-"""A connection whose HTTP request is still incomplete this long after the takeover is closed."""
+"""A backstop for the tower's own stalls. No step of the drain waits for a client."""
 EXIT_TIMEOUT_S = 1.0
 _POLL_INTERVAL_S = 0.002
 _STORE_BUFFER_BYTES = 4 << 20
@@ -69,22 +72,47 @@ class Predecessor:
 
     async def release_towers(self) -> None:
         """Answer the accepted requests, and pass the sockets to the successor or to systemd, if either takes them."""
-        channel = self._successor or (self._open_store() if self._is_serving else None)
-        self._is_serving = False
-        if channel:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(DRAIN_TIMEOUT_S), asyncio.TaskGroup() as tasks:
-                    for tower_id, tower in self._towers.items():
-                        send_state = partial(_send_state, channel, tower_id)
-                        tasks.create_task(tower.release_connections(send_state, channel is self._successor))
-        await asyncio.gather(*(tower.service.drain() for tower in self._towers.values()))
+        is_serving, self._is_serving = self._is_serving, False
         if channel := self._successor:
-            lower_priority()
-            move_to_cpu_of(channel.peer_pid)
-            for tower_id, tower in self._towers.items():
-                await tower.release_outcomes(partial(_send_state, channel, tower_id))
-            await _wait_until(lambda: not channel.has_unsent_messages(), DRAIN_TIMEOUT_S)
-            channel.socket.detach()  # Only the exit closes it, which tells the successor that it owns the disk.
+            await self._release_to_successor(channel)
+            return
+        if is_serving and (channel := self._open_store()):
+            await self._store_connections(channel)
+        await asyncio.gather(*(tower.service.drain() for tower in self._towers.values()))
+
+    async def _release_to_successor(self, channel: Channel) -> None:
+        senders = {key: partial(_send_state, channel, key) for key in self._towers}
+        await self._release_connections(senders, has_successor=True)
+        await asyncio.gather(*(tower.service.drain() for tower in self._towers.values()))
+        for key, tower in self._towers.items():
+            tower.release_outcomes(senders[key])
+        await _wait_until(lambda: not channel.has_unsent_messages(), DRAIN_TIMEOUT_S)
+        lower_priority()
+        move_to_cpu_of(channel.peer_pid)
+        await asyncio.gather(*(tower.release_decisions(senders[key]) for key, tower in self._towers.items()))
+        await _wait_until(lambda: not channel.has_unsent_messages(), DRAIN_TIMEOUT_S)
+        channel.socket.detach()  # Only the exit closes it, which tells the successor that it owns the disk.
+
+    async def _store_connections(self, channel: Channel) -> None:
+        """The store is small. Connections with many buffered bytes go last, so that they displace no other."""
+        connections: list[tuple[Transfer, int]] = []
+
+        def add_connection(tower_id: str, state: TowerState, descriptor: int | None) -> None:
+            if isinstance(state, NativeConnectionState):
+                state.schema = None  # The next process announces it again.
+            if descriptor is not None:
+                connections.append((Transfer(tower_id, state), os.dup(descriptor)))
+
+        await self._release_connections({key: partial(add_connection, key) for key in self._towers}, False)
+        for transfer, descriptor in sorted(connections, key=lambda item: len(msgspec.msgpack.encode(item[0])) >> 10):
+            channel.send_message(transfer, descriptor)
+            os.close(descriptor)
+
+    async def _release_connections(self, senders: Mapping[str, SendState], has_successor: bool) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(DRAIN_TIMEOUT_S), asyncio.TaskGroup() as tasks:
+                for key, tower in self._towers.items():
+                    tasks.create_task(tower.release_connections(senders[key], has_successor))
 
     async def _serve_successor(self, channel: Channel) -> None:
         self._log.emit_event("handover_started", successor_pid=channel.peer_pid)
@@ -113,9 +141,7 @@ class Predecessor:
         for key, tower in towers.items():  # A copy would lack the latest deltas, and the lock would not cover it.
             if status.data_inodes.get(key) != tower.directories.get_data_inode():
                 raise InputError(f"the successor must use the data directory {tower.directories.disk.root}")
-        generations = {
-            key: item.service.active.generation if item.service.active else 0 for key, item in towers.items()
-        }
+        generations = {key: tower.get_active_generation() for key, tower in towers.items()}
         if outdated_ids := [key for key in towers if status.generations[key] != generations[key]]:
             self._check_memory()
             manifests = {key: towers[key].sync.get_signed_manifest(generations[key]) for key in outdated_ids}
@@ -161,7 +187,7 @@ class Predecessor:
         announce_main_process(channel.peer_pid)
         self._set_budget_part(BudgetPart.DRAINING)
         for tower in towers.values():
-            tower.sync.is_superseded = True
+            tower.record_commit()
         self._log.emit_event("handover_committed", successor_pid=channel.peer_pid)
 
     def _open_store(self) -> Channel | None:

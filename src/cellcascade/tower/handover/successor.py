@@ -10,8 +10,18 @@ from cellcascade.generation.manifest import Signed
 from cellcascade.link.budget.tower_budget import BudgetPart
 from cellcascade.node.takeover import Launch
 from cellcascade.tower.daemon import Tower
-from cellcascade.tower.handover.channel import Channel, Commit, DataLock, Grant, Offer, Refusal, Status, Transfer
-from cellcascade.tower.handover.predecessor import DRAIN_TIMEOUT_S, PREPARATION_TIMEOUT_S
+from cellcascade.tower.handover.channel import (
+    Channel,
+    Commit,
+    DataLock,
+    Grant,
+    InvalidMessageError,
+    Offer,
+    Refusal,
+    Status,
+    Transfer,
+)
+from cellcascade.tower.handover.predecessor import DRAIN_TIMEOUT_S, EXIT_TIMEOUT_S, PREPARATION_TIMEOUT_S
 
 _STATUS_INTERVAL_S = 0.05
 _PREDECESSOR_EXIT_TIMEOUT_S = 3 * DRAIN_TIMEOUT_S
@@ -42,6 +52,7 @@ class Successor:
             self._launch.stop_yielding()
         else:
             await self._complete_takeover(channel, commit)
+            return
         lock_end_s = time.monotonic() + DRAIN_TIMEOUT_S
         for tower in self._towers.values():
             while not tower.directories.try_lock() and time.monotonic() < lock_end_s:
@@ -49,18 +60,26 @@ class Successor:
             await tower.open_directories()
 
     async def _complete_takeover(self, channel: Channel, commit: Commit) -> None:
+        """Only this process serves from now on, so no failure of the predecessor or of the disk may raise."""
         self._on_commit()
         for tower_id, tower in self._towers.items():
             tower.link.set_budget_part(BudgetPart.RESTARTED)
             tower.take_over_decisions(commit.has_arrival_clock[tower_id])
         self._log.emit_event("takeover_started", predecessor_pid=channel.peer_pid)
-        # A predecessor that hangs would keep this process from following a rollback.
-        timer = asyncio.get_running_loop().call_later(_PREDECESSOR_EXIT_TIMEOUT_S, channel.kill_peer)
-        with contextlib.ExitStack() as deferrals:
+        receiver = asyncio.create_task(self._receive_transfers(channel))
+        try:
+            await asyncio.wait([receiver], timeout=_PREDECESSOR_EXIT_TIMEOUT_S)
+            # A predecessor that hangs would keep this process from following a rollback. Once it is killed, it starts
+            # no further write, but a thread in uninterruptible I/O can delay its exit without a limit.
+            if is_killed := not receiver.done() and channel.kill_peer():
+                await asyncio.wait([receiver], timeout=EXIT_TIMEOUT_S)
             for tower in self._towers.values():
-                deferrals.enter_context(tower.service.outcome_resolver.defer_outcomes())
-            await self._receive_transfers(channel)
-        timer.cancel()
+                tower.service.history.finish_restoring()
+            if not is_killed:
+                await receiver
+        finally:
+            receiver.cancel()
+        await asyncio.gather(*map(_open_directories, self._towers.values()))
 
     async def adopt_stored_sockets(self, channel: Channel) -> None:
         for tower in self._towers.values():
@@ -105,9 +124,16 @@ class Successor:
     async def _receive_transfers(self, channel: Channel) -> None:
         with contextlib.closing(channel), contextlib.suppress(EOFError):
             while True:
-                message, descriptor = await channel.receive_message()
+                try:
+                    message, descriptor = await channel.receive_message()
+                except InvalidMessageError as error:
+                    self._log.emit_event("handover_state_lost", "error", reason=str(error))
+                    continue
                 if isinstance(message, Transfer) and message.tower_id in self._towers:
-                    self._handle_transfer(message, descriptor)
+                    try:
+                        self._handle_transfer(message, descriptor)
+                    except Exception as error:  # One connection or block must not cost the others.
+                        self._log.emit_event("handover_state_lost", "error", reason=repr(error))
 
     def _handle_transfer(self, transfer: Transfer, descriptor: int | None) -> None:
         tower = self._towers[transfer.tower_id]
@@ -115,3 +141,11 @@ class Successor:
             tower.directories.lock_descriptor = descriptor
         else:
             tower.adopt_state(transfer.state, descriptor)
+
+
+async def _open_directories(tower: Tower) -> None:
+    """After a failure, the tower is in the state of any other whose disk has failed while it runs."""
+    try:
+        await asyncio.wait_for(tower.open_directories(), DRAIN_TIMEOUT_S)
+    except (InputError, OSError) as error:
+        tower.context.log.emit_event("directory_open_failed", "error", error=repr(error))

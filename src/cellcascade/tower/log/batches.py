@@ -53,7 +53,7 @@ def encode_batches(blocks: list[Block], action_counts: ActionCounts) -> tuple[li
         records = np.concatenate([_build_record_table(block) for block in parts]).ravel().view(get_record_dtype(schema))
         inputs = np.frombuffer(b"".join(block.features for block in parts), get_input_dtype(schema))
         decisions = records["decision"]
-        is_final = decisions["flags"] & DecisionFlag.PROVISIONAL == 0
+        is_final = (decisions["flags"] & DecisionFlag.PROVISIONAL == 0) & (decisions["error"] == 0)
         keys = records["decision_type"].astype(np.intp) * MAX_CLASS_COUNT + decisions["action"]
         increments = np.bincount(keys[is_final], minlength=action_counts.size).reshape(action_counts.shape)
         action_counts = action_counts * 0.5 ** (len(records) / _HALF_LIFE_ROWS) + increments
@@ -84,8 +84,9 @@ def encode_batches(blocks: list[Block], action_counts: ActionCounts) -> tuple[li
 
 def count_decisions(block: Block) -> Batch:
     """Return the batch for a block that is dropped before it has been classified."""
-    times_ms, flags = np.frombuffer(block.times_ms, "<i8"), block.get_records()["flags"]
-    count = len(flags) if block.is_final else int(np.count_nonzero(flags & DecisionFlag.PROVISIONAL == 0))
+    times_ms, records = np.frombuffer(block.times_ms, "<i8"), block.get_records()
+    is_final = block.is_final | (records["flags"] & DecisionFlag.PROVISIONAL == 0)
+    count = int(np.count_nonzero(is_final & (records["error"] == 0)))
     return Batch(DecisionCounts(int(times_ms.min()), int(times_ms.max()), {"unclassified": count}))
 
 

@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.background.jobs import run_long_job
+from cellcascade.errors import InputError
 from cellcascade.link.rpc import CallError, Transport
 from cellcascade.link.upload import UploadChunk, upload_payload
 from cellcascade.node.context import NodeContext
@@ -29,6 +30,8 @@ class QueryResponder:
         """The queries of the last response, each with the machine that sent it."""
         self._offered = asyncio.Event()
         self._answered_ids = deque[int](maxlen=64)
+        self._unsent: tuple[int, DecisionAnswer] | None = None
+        """A query's ID and its answer. An upload resumes at its offset only if the payload is the same."""
 
     def set_queries(self, machine_id: str, queries: list[DecisionQuery]) -> None:
         """A site offers a query until it has the answer, so one whose upload fails is repeated."""
@@ -44,7 +47,10 @@ class QueryResponder:
                 if query.id in self._answered_ids:
                     continue
                 try:
-                    await self._upload_answer(machine_id, query, await self._build_answer(query))
+                    if self._unsent is None or self._unsent[0] != query.id:
+                        self._unsent = query.id, await self._build_answer(query)
+                    await self._upload_answer(machine_id, query, self._unsent[1])
+                    self._unsent = None
                     self._answered_ids.append(query.id)
                 except CallError as error:
                     self._context.log.emit_event("decision_query_failed", "warning", error=str(error))
@@ -59,7 +65,7 @@ class QueryResponder:
         unsaved_counts = list(self._log.unsaved_counts.values())
         try:
             answer = await run_long_job(_SEARCH_CPU_SHARE, search_log, context.disk, query, unsaved_counts)
-        except OSError as error:
+        except (OSError, InputError) as error:
             return DecisionAnswer(error=f"it cannot read its decision log: {error}")
         answer.problem = context.conditions.get(CONDITION, "")
         answer.tower_time_ms = int(1000 * context.get_unix_time_s())

@@ -18,6 +18,7 @@ from cellcascade.protocol.client import Source
 from cellcascade.storage.disk import Disk
 from cellcascade.storage.record_file import read_record
 from cellcascade.telemetry.decision_messages import (
+    CRASH,
     MAX_ANSWER_BYTES,
     DecisionAnswer,
     DecisionCounts,
@@ -40,15 +41,17 @@ _Matches = tuple[Schema, NDArray[Any], NDArray[Any] | None]
 def search_log(
     disk: Disk, query: DecisionQuery, unsaved_counts: list[DecisionCounts]
 ) -> Generator[None, None, DecisionAnswer]:
-    """Return the earliest matches. Raise OSError if an index is unreadable, because the counts would then be wrong."""
-    segments = [segment for segment, part in list_files(disk) if part == "index"]
+    """Return the earliest matches. Raise OSError if the directory is unreadable."""
+    files = list_files(disk)
+    segments = [segment for segment, part in files if part == "index"]
+    crashes = {segment for segment, part in files if part == CRASH}
     first_entries = (entry for segment in segments for entry in read_index(disk, segment))
     answer = DecisionAnswer(oldest_ms=next((entry.decisions.first_ms for entry in first_entries), None))
     found: list[_Matches] = []
     class_names: set[str] = set()
     end_s, limit, match_count = time.monotonic() + MAX_SEARCH_S, query.limit, 0
     skip_count = query.skip_count
-    for schema, segment, entry in _iterate_entries(disk, segments, query):
+    for schema, segment, entry in _iterate_entries(disk, segments, crashes, query):
         yield
         if answer.next_ms is not None and entry.decisions.first_ms > answer.next_ms:
             break
@@ -91,14 +94,16 @@ def search_log(
 
 
 def _iterate_entries(
-    disk: Disk, segments: list[Segment], query: DecisionQuery
+    disk: Disk, segments: list[Segment], crashes: set[Segment], query: DecisionQuery
 ) -> Iterator[tuple[Schema | None, Segment, IndexEntry]]:
     """Yield the entries that can match by their first time. A clock step makes that differ from the file order.
 
-    An empty entry precedes each hour, so that the caller can pause or stop even if nothing matches.
+    An empty entry precedes each hour, so that the caller can pause or stop even if nothing matches. The
+    entries of `crashes` can last for any number of hours.
     """
     first_hour = (query.since_ms - CRASH_LOSS_MS) // HOUR_MS
-    segments = [item for item in segments if first_hour <= item.hour <= query.until_ms // HOUR_MS]
+    last_hour = query.until_ms // HOUR_MS
+    segments = [item for item in segments if (first_hour <= item.hour or item in crashes) and item.hour <= last_hour]
     for hour, group in itertools.groupby(sorted(segments, key=attrgetter("hour")), attrgetter("hour")):
         yield None, Segment(0, hour), IndexEntry(DecisionCounts(hour * HOUR_MS, hour * HOUR_MS, {}))
         entries: list[tuple[Schema | None, Segment, IndexEntry]] = []

@@ -9,6 +9,7 @@ import contextlib
 import errno
 import re
 from collections.abc import Iterable, Iterator
+from operator import attrgetter
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -18,8 +19,8 @@ from cellcascade.errors import DECODE_ERRORS
 from cellcascade.model.schema import Schema
 from cellcascade.storage.disk import Disk
 from cellcascade.storage.record_file import HEADER, encode_record
-from cellcascade.telemetry.decision_messages import CRASH, DecisionCounts
-from cellcascade.tower.log.batches import ESCALATED, INPUTS_SUFFIX, ORDINARY, RARE, Batch
+from cellcascade.telemetry.decision_messages import CRASH, DAMAGED, DecisionCounts
+from cellcascade.tower.log.batches import ESCALATED, HOUR_MS, INPUTS_SUFFIX, ORDINARY, RARE, Batch
 
 DIRECTORY = "decisions"
 MAX_HOUR_COUNT = 14 * 24
@@ -38,9 +39,9 @@ _MAX_DEBT_SHARES = {
 }
 """In order of priority, the share of the burst up to which each part is written."""
 CRASH_LOSS_MS = 60_000
-"""Covers the flush interval, and the kernel's write-back before a power loss."""
+"""A crash's entry lasts until the next start, and at least this long, because a reboot can set the clock back."""
 _OPEN_MARKER = f"{DIRECTORY}/open"
-"""Exists from the first write of a process until its orderly stop."""
+"""Exists from the start of a process until its orderly stop. Release 0.5.0 leaves it empty."""
 _MIN_SEGMENT_COUNT = 32
 _FILE_NAME = re.compile(r"(\d+)_(-?\d+)\.(\w+)")
 
@@ -68,6 +69,13 @@ class IndexEntry(msgspec.Struct, frozen=True):
     """`LogStore.debt_bytes` before this batch's line."""
 
 
+class _OpenMarker(msgspec.Struct, frozen=True):
+    since_ms: int = 0
+    """The earliest time of a decision that a crash could lose."""
+    is_handed_over: bool = False
+    """The writer has logged all of its decisions, but its successor already serves."""
+
+
 _decode_entry = msgspec.json.Decoder(IndexEntry).decode
 
 
@@ -78,36 +86,50 @@ def list_files(disk: Disk) -> list[tuple[Segment, str]]:
 
 
 def read_index(disk: Disk, segment: Segment) -> Iterator[IndexEntry]:
-    """Skip torn lines. A segment that has just been deleted has no entries."""
-    with contextlib.suppress(FileNotFoundError):
-        for line in disk.read_file(segment.get_file_name("index")).splitlines():
-            with contextlib.suppress(*DECODE_ERRORS):
-                yield _decode_entry(line)
+    """An entry with the count DAMAGED covers the hour if the file or a line is unreadable. A deleted file has none."""
+    lines: list[bytes] = []
+    try:
+        lines = disk.read_file(segment.get_file_name("index")).split(b"\n")[:-1]  # The last write may be incomplete.
+        is_damaged = False
+    except OSError as error:
+        is_damaged = not isinstance(error, FileNotFoundError)
+    for line in lines:
+        try:
+            yield _decode_entry(line)
+        except DECODE_ERRORS:
+            is_damaged = True
+    if is_damaged:
+        yield IndexEntry(DecisionCounts(segment.hour * HOUR_MS, (segment.hour + 1) * HOUR_MS - 1, {DAMAGED: 0}))
 
 
 class LogStore:
     def __init__(self, disk: Disk, now_s: float) -> None:
         """The time between two processes repays no debt, so neither a restart nor the wall clock lifts the limit."""
         self._disk = disk
-        self._sizes = {key: disk.get_size(key[0].get_file_name(key[1])) or 0 for key in list_files(disk)}
+        self._sizes = dict.fromkeys(list_files(disk), 0)
         """By segment and part."""
+        for segment, part in self._sizes:
+            with contextlib.suppress(OSError):
+                self._sizes[segment, part] = disk.get_size(segment.get_file_name(part)) or 0
         self._segment: Segment | None = None
         self._schema: Schema | None = None
         """Of `_segment`, once it has a header."""
         self._sequence = max((segment.sequence for segment, _ in self._sizes), default=0)
         self._time_s = now_s
         self._limit_bytes = self._burst_bytes = 0.0
-        self._crash: DecisionCounts | None = None
+        self._last_entry: tuple[Segment, DecisionCounts] | None = None
+        """Of the previous processes, the segment and the entry that ends latest in it."""
+        self._is_open = False
+        self.deletion_errors: dict[str, OSError] = {}
+        """By file name. Such a file counts as deleted, so that it cannot stop the log, and is retried."""
         self.debt_bytes = 0.0
         """The written bytes that the even rate has not covered yet."""
         for segment in sorted({segment for segment, _ in self._sizes}, reverse=True):
-            with contextlib.suppress(OSError):
-                if entries := list(read_index(disk, segment)):
-                    self.debt_bytes = entries[-1].debt_bytes + len(msgspec.json.encode(entries[-1])) + 1
-                    if disk.get_size(_OPEN_MARKER) is not None:
-                        last_ms = max(entry.decisions.last_ms for entry in entries)  # Counts of drops come late.
-                        self._crash = DecisionCounts(last_ms, last_ms + CRASH_LOSS_MS, {CRASH: 0})
-                    break
+            if entries := [entry for entry in read_index(disk, segment) if DAMAGED not in entry.decisions.counts]:
+                self.debt_bytes = entries[-1].debt_bytes + len(msgspec.json.encode(entries[-1])) + 1
+                # Counts of drops come late.
+                self._last_entry = segment, max((entry.decisions for entry in entries), key=attrgetter("last_ms"))
+                break
 
     @property
     def size_bytes(self) -> int:
@@ -118,22 +140,48 @@ class LogStore:
         self._burst_bytes = BURST_SHARE * 1e6 * settings.daily_write_mb
         repaid_bytes = (1e6 * settings.daily_write_mb - self._burst_bytes) * (now_s - self._time_s) / 86400
         self.debt_bytes, self._time_s = min(max(self.debt_bytes - repaid_bytes, 0), self._burst_bytes), now_s
+        for name in list(self.deletion_errors):
+            self._delete_file(name)
         if not settings.store_inputs:
             self._delete_files(key for key in self._sizes if key[1].endswith(INPUTS_SUFFIX))
         available_bytes = self.size_bytes + self._disk.get_free_bytes() - 1e6 * settings.min_free_mb
         self._limit_bytes = max(min(1e6 * settings.max_size_mb, available_bytes), 0)
         self._enforce_size_limit()
 
-    def record_crash(self) -> None:
-        """Add an entry for the time in which the previous process may have lost decisions, if it did not stop."""
-        crash, self._crash = self._crash, None
-        if crash:
-            self.append_batch(Batch(crash), {})
-            self.record_stop()
+    def record_start(self, start_ms: int, now_ms: int, has_predecessor: bool) -> None:
+        """Once, add an entry for the time in which a crash may have lost decisions, and then write the marker."""
+        if self._is_open:
+            return
+        if (marker := self._read_marker()) and not (marker.is_handed_over and has_predecessor):
+            self._record_crash(marker.since_ms, now_ms)
+        self._disk.write_file(_OPEN_MARKER, msgspec.json.encode(_OpenMarker(start_ms)))
+        self._is_open = True
 
-    def record_stop(self) -> None:
-        self._segment = None
-        self._disk.delete_file(_OPEN_MARKER)
+    def record_stop(self, handover_ms: int | None = None) -> None:
+        self._segment, self._is_open = None, False
+        if handover_ms is None:
+            self._disk.delete_file(_OPEN_MARKER)
+        else:
+            self._disk.write_file(_OPEN_MARKER, msgspec.json.encode(_OpenMarker(handover_ms, is_handed_over=True)))
+
+    def _read_marker(self) -> _OpenMarker | None:
+        try:
+            return msgspec.json.decode(self._disk.read_file(_OPEN_MARKER), type=_OpenMarker)
+        except FileNotFoundError:
+            return None
+        except (OSError, *DECODE_ERRORS):
+            return _OpenMarker()
+
+    def _record_crash(self, since_ms: int, now_ms: int) -> None:
+        """The entry has a segment of its own, with the part CRASH. Consecutive crashes share one."""
+        segment, last = self._last_entry or (None, DecisionCounts(0, 0, {}))
+        is_repeated = (segment, CRASH) in self._sizes
+        first_ms = last.first_ms if is_repeated else max(since_ms, last.last_ms) or now_ms
+        crash, self._segment = DecisionCounts(first_ms, max(now_ms, first_ms + CRASH_LOSS_MS), {CRASH: 0}), None
+        self.append_batch(Batch(crash), {CRASH: b"\n"})
+        self._last_entry, self._segment = self._segment and (self._segment, crash), None
+        if is_repeated:
+            self._delete_files(key for key in self._sizes if key[0] == segment)
 
     def select_parts(self, batch: Batch) -> dict[str, bytes]:
         """Return the parts of `batch` that the write limit admits."""
@@ -163,8 +211,6 @@ class LogStore:
             self._enforce_size_limit()
             if (segment, "index") not in self._sizes:
                 raise OSError(errno.ENOSPC, "decision_log.max_size_mb and min_free_mb leave no room")
-            if is_new:
-                self._disk.append_file(_OPEN_MARKER, b"")
             for name, data in files.items():
                 if (segment, name) in self._sizes:
                     self.debt_bytes += len(data)
@@ -203,5 +249,12 @@ class LogStore:
         for segment, part in list(keys):
             if segment == self._segment:
                 self._segment = None
-            self._disk.delete_file(segment.get_file_name(part))
             del self._sizes[segment, part]
+            self._delete_file(segment.get_file_name(part))
+
+    def _delete_file(self, name: str) -> None:
+        try:
+            self._disk.delete_file(name)
+            self.deletion_errors.pop(name, None)
+        except OSError as error:
+            self.deletion_errors[name] = error

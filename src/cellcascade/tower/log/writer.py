@@ -19,15 +19,18 @@ from cellcascade.tower.log.batches import ORDINARY, Batch, count_decisions, crea
 from cellcascade.tower.log.store import LogStore
 
 FLUSH_INTERVAL_S = 5.0
-MAX_PENDING_ROWS = 120_000
+_FLUSH_ROWS = 30_000
+"""With more pending rows than this, a flush starts at once."""
+MAX_PENDING_ROWS = 240_000
 MAX_PENDING_BLOCKS = 120
 """While the disk or the background process stalls, the oldest blocks beyond these limits are dropped."""
 CONDITION = "decision_log_incomplete"
 _MAX_JOB_BYTES = 1 << 20
 """The event loop copies a job's arguments, so more inputs than this go to another job."""
-_RELABEL_DELAY_S = 0.1
-"""An HTTP response can wait this long for its slowest row, and then replace the records of the others."""
+_CALL_POLL_INTERVAL_S, _CALL_TIMEOUT_S = 0.05, 5.0
 _STOP_TIMEOUT_S = 2.0
+_DRAIN_MS = 15_000
+"""A successor has served for at most this long when its predecessor stops."""
 _DISK_THREAD = ThreadPoolExecutor(1)
 """A stalled disk must occupy neither the background process nor the default threads, which a rollback needs."""
 
@@ -38,6 +41,9 @@ class DecisionLog:
     def __init__(self, context: NodeContext, history: DecisionHistory) -> None:
         self.unsaved_counts: dict[int, DecisionCounts] = {}
         """By hour, the dropped decisions that no index counts yet."""
+        self.has_predecessor = self.has_successor = False
+        """Whether this process has begun, or ends, with a handover."""
+        self._start_ms = int(1000 * context.get_unix_time_s())
         self._context = context
         self._history = history
         self._blocks: list[Block] = []
@@ -53,10 +59,12 @@ class DecisionLog:
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
         try:
+            await self._flush_blocks(-math.inf, is_last=False)  # Marks the log as open.
             while True:
+                self._flush_requested.clear()
                 self._history.seal_blocks()
                 sealed_s = loop.time()
-                await asyncio.sleep(_RELABEL_DELAY_S if self._blocks else 0)
+                await self._wait_for_open_calls()
                 await self._flush_blocks(sealed_s, is_last=False)
                 self._flushed_s = sealed_s
                 self._flushed.notify_waiters()
@@ -73,17 +81,25 @@ class DecisionLog:
         self._flush_requested.set()
         return await self._flushed.wait_until(lambda: self._flushed_s >= now_s, timeout_s)
 
+    async def _wait_for_open_calls(self) -> None:
+        """An HTTP response waits for its slowest row, and can then relabel or withdraw the records of the others."""
+        calls, end_s = self._history.open_calls.copy(), asyncio.get_running_loop().time() + _CALL_TIMEOUT_S
+        while not calls.isdisjoint(self._history.open_calls) and asyncio.get_running_loop().time() < end_s:
+            await asyncio.sleep(_CALL_POLL_INTERVAL_S)
+
     def _add_block(self, block: Block) -> None:
         if not self._context.fleet.decision_log.max_size_mb:
             return
         self._blocks.append(block)
-        while (
-            len(self._blocks) > MAX_PENDING_BLOCKS
-            or sum(len(item.decision_types) for item in self._blocks) > MAX_PENDING_ROWS
-        ):
+        if self._count_pending_rows() > _FLUSH_ROWS:
+            self._flush_requested.set()
+        while len(self._blocks) > MAX_PENDING_BLOCKS or self._count_pending_rows() > MAX_PENDING_ROWS:
             batch = count_decisions(self._blocks.pop(0))
             self._count_drops(batch, written_parts=None)
             self._context.set_condition(CONDITION, "the disk or the background process is too slow for the log")
+
+    def _count_pending_rows(self) -> int:
+        return sum(len(block.decision_types) for block in self._blocks)
 
     async def _flush_blocks(self, sealed_s: float, is_last: bool) -> None:
         """Write the blocks that were sealed until `sealed_s`."""
@@ -110,6 +126,8 @@ class DecisionLog:
         for batch, parts in zip(unsaved, results[len(batches) :], strict=True):
             if parts is None:
                 self._keep_counts(batch)
+        if self._store and self._store.deletion_errors:
+            problem = problem or f"cannot delete a file of the log: {next(iter(self._store.deletion_errors.values()))}"
         if failure:
             self._failures.record_failure(failure)
         elif batches:
@@ -140,12 +158,16 @@ class DecisionLog:
         try:
             store = self._store = self._store or LogStore(self._context.disk, now_s)
             store.apply_settings(settings, now_s)
-            store.record_crash()
+            now_ms = int(1000 * self._context.get_unix_time_s())
+            if settings.max_size_mb:
+                store.record_start(self._start_ms, now_ms, self.has_predecessor)
+            else:
+                store.record_stop()
             for index, batch in enumerate([*batches, *unsaved]):
                 if (parts := store.select_parts(batch)) or is_last or any(results):
                     results[index] = list(store.append_batch(batch, parts))
-            if is_last:
-                store.record_stop()
+            if is_last and settings.max_size_mb:
+                store.record_stop(now_ms - _DRAIN_MS if self.has_successor else None)
         except OSError as error:
             return results, error
         return results, None

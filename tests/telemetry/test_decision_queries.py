@@ -101,7 +101,7 @@ async def test_query_moves_to_the_standby_when_the_home_hub_fails_during_the_upl
     for machine in fleet.fleet.hubs[0].machines:
         del fleet.tower_routers[machine.id]
     fleet.tower.is_parent_standby = True
-    assert await task == fleet.answers[1]
+    assert [await task] == fleet.answers
 
 
 @run_in_virtual_time

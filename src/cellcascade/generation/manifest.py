@@ -175,15 +175,15 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     has_archived_tips: bool = False
     """Whether release 0.5.0 has moved a branch tip to an archive. It did not record them in `archived_tips`."""
     archived_tips: tuple[int, ...] = ()
-    """The branch tips that have left the core for an archive, and that contain deltas which a hub may still submit."""
+    """The last branch tips with deltas that have left the core for an archive. A recovery waits for their ledgers."""
     requests: tuple[tuple[str, int], ...] = ()
     """The newest of `CoreState.requests`, so that a command that is retried after a recovery has no second effect."""
     command_times_ms: tuple[tuple[str, int], ...] = ()
-    """By subject, the Unix time of the newest command. It exceeds that of the command which it has replaced."""
+    """For each subject but the pins, the Unix time of the last command. It exceeds that of the replaced command."""
     skipped_ranges: tuple[tuple[int, int], ...] = ()
     """For the last randomly drawn epochs: the highest number that the recovery knew, and the epoch.
 
-    An epoch between the two may have run earlier or later, so only `command_times_ms` orders their commands.
+    An epoch between the two may have run earlier or later, so sequences do not order their commands.
     """
 
     def get_rollout(self, generation: int | None) -> Rollout | None:

@@ -38,6 +38,8 @@ def evaluate_models(
     as_json: JsonOption = False,
 ) -> None:
     """Score a generation's tower model, hub model and cascade on labelled rows."""
+    import numpy as np
+
     from cellcascade.cli.released_generation import ReleasedGeneration
     from cellcascade.config.fleet import load_fleet
     from cellcascade.config.learning import LearningSettings
@@ -66,12 +68,12 @@ def evaluate_models(
     settings = load_fleet(fleet).learning if fleet.exists() or fleet != DEFAULT_FLEET_PATH else LearningSettings()
     schema_file, rows_file = read_schema_file(schema), RowsFile(rows_path)
     calibration_file = None if calibration_rows is None else RowsFile(calibration_rows)
-    kept_types, compared_parts = [], []
+    kept_gates, compared_parts = {}, []
     if tower or hub:
         arguments = schema_file, calibration_file or rows_file, settings, fetch_schema
         fetch_model = None if tower and hub else released.fetch_model
         loaded = load_model_pair(tower or (), hub or (), *arguments, fetch_model=fetch_model)
-        pair, kept_types = loaded.pair, loaded.list_kept_types()
+        pair, kept_gates = loaded.pair, loaded.list_kept_gates()
         compared_parts = sorted(
             {*loaded.compare_with_frameworks(rows_file), *loaded.compare_with_frameworks(calibration_file)}
         )
@@ -80,7 +82,7 @@ def evaluate_models(
             call_core(fleet, credentials, lambda client: client.fetch_models(generation)), schema_file
         )
     if calibration_file:
-        pair = calibrate_pair(pair, calibration_file.parse_rows(pair.schema), settings, kept_types)
+        pair = calibrate_pair(pair, calibration_file.parse_rows(pair.schema), settings, kept_gates)
     rows = rows_file.parse_rows(pair.schema)
     check_rows(rows, pair.hub.spec)
     answers = PairAnswers(pair, rows)
@@ -91,6 +93,9 @@ def evaluate_models(
         {"figure": "log loss"} | {name: f"{item.log_loss:.4f}" for name, item in qualities.items()},
         {"figure": "accuracy"} | {name: format_share(item.accuracy, 1) for name, item in qualities.items()},
     ]
+    failed_counts = {name: int(np.isnan(values).any(axis=1).sum()) for name, values in answers.probabilities.items()}
+    if any(failed_counts.values()):
+        lines.append({"figure": "failed rows"} | {name: f"{count:,}" for name, count in failed_counts.items()})
     for label in qualities["tower"].recall:
         costs = {name: f"{item.cost[label].mean:.4f}" for name, item in qualities.items()}
         lines.append({"figure": f"cost of {label}"} | costs)
@@ -108,7 +113,7 @@ def evaluate_models(
     fields = {"escalation_share": escalation_share, "savings": savings, "savings_by_share": savings_by_share}
     print_result(
         as_json,
-        {**fields, "compared_parts": compared_parts, **qualities},
+        {**fields, "compared_parts": compared_parts, "failed_row_counts": failed_counts, **qualities},
         f"{format_table(lines)}\n\nThe cost per row that escalation saves, its standard error, and its share of the "
         f"tower model's cost:\n{format_table(saving_lines)}\n\n"
         f"{escalation_share:.1%} of the {len(rows):,} rows escalate."

@@ -3,7 +3,7 @@
 import functools
 import itertools
 import math
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -26,9 +26,10 @@ from cellcascade.model.schema_change import add_missing_defaults, inherit_declar
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME
 from cellcascade.model.spec import DecisionType, Gate, LabelledRows, Model, ModelPair
 from cellcascade.model.training.action_costs import check_action_costs
-from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, calibrate_gates
+from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, Part, calibrate_gates
 from cellcascade.model.training.class_order import check_class_order, check_labelled_order
-from cellcascade.model.training.distillation import attach_fallback_models
+from cellcascade.model.training.deferral import has_current_costs
+from cellcascade.model.training.distillation import attach_fallback_models, replace_teacher
 from cellcascade.model.training.evaluation import PairAnswers, compute_model_probabilities, is_better_than_constant
 from cellcascade.model.training.input_transform import compute_typical_row
 from cellcascade.model.training.operating_point import create_weighted_gates
@@ -49,9 +50,14 @@ class LoadedPair(NamedTuple):
     models: dict[str, LoadedModel]
     """By role."""
 
-    def list_kept_types(self) -> list[DecisionType]:
-        """Return the decision types for which neither model changes."""
-        return [item for item in self.models["tower"].kept_types if item in self.models["hub"].kept_types]
+    def list_kept_gates(self) -> dict[Part, Gate]:
+        """Return the released gate of each part that no file replaces."""
+        return {
+            (gate.decision_type, role == "hub"): gate
+            for role, model in self.models.items()
+            for gate in model.gates
+            if gate.decision_type in model.kept_types
+        }
 
     def list_unproven_types(self) -> tuple[DecisionType, ...]:
         """Return the decision types for which the files do not show that both models order the classes alike."""
@@ -159,22 +165,41 @@ def ensure_compatible_schema(pair: ModelPair, current: Schema, rows: LabelledRow
 
 
 def calibrate_pair(
-    pair: ModelPair, rows: LabelledRows, settings: LearningSettings, kept_types: Collection[DecisionType] = ()
+    pair: ModelPair, rows: LabelledRows, settings: LearningSettings, kept_gates: Mapping[Part, Gate] | None = None
 ) -> ModelPair:
-    """Fit the gates to `rows`. A decision type in `kept_types` keeps its gate if it has no rows."""
-    fixed_types = [item for item in kept_types if item not in rows.decision_types]
+    """Fit the gates to `rows`. A part in `kept_gates` keeps its class weights and its temperature.
+
+    A decision type with both parts kept needs no rows. Rows recalibrate it only if its costs change, or no model does.
+    """
+    kept_gates = kept_gates or {}
+    has_new_model = len(kept_gates) < 2 * len(pair.gates)
+    fixed_types = [
+        gate.decision_type
+        for gate in pair.gates
+        if {(gate.decision_type, False), (gate.decision_type, True)} <= kept_gates.keys()
+        and (gate.decision_type not in rows.decision_types or (has_new_model and has_current_costs(gate, pair.schema)))
+    ]
     _check_calibration_rows(rows, pair, fixed_types)
     tower, hub = (fit_adapter_scaling(model, rows.features) for model in (pair.tower, pair.hub))
-    weighted = [  # A few hundred rows cannot fit new scorers, so the pair's own stay unless the rows show better ones.
-        msgspec.structs.replace(new, scorer=old.scorer, deferral=old.deferral)
-        for old, new in zip(pair.gates, create_weighted_gates(ModelPair(tower, hub, pair.gates), rows), strict=True)
-    ]
-    fitted = calibrate_gates(tower, hub, rows, settings.escalation_share, None, weighted, MIN_CALIBRATION_ROWS)
-    fitted = _keep_confirmed_selections(pair, fitted, rows, settings.escalation_share)
+    weighted = create_weighted_gates(ModelPair(tower, hub, pair.gates), rows, kept_gates)
+    # A few hundred rows cannot fit new scorers or temperatures, so the pair's stay unless the rows show better ones.
+    inherited_names = "scorer", "deferral", "tower_temperature", "hub_temperature", "has_masked_classes"
+    initial = [_copy_fields(old, new, *inherited_names) for old, new in zip(pair.gates, weighted, strict=True)]
+    share = settings.escalation_share
+    fitted = calibrate_gates(tower, hub, rows, share, None, initial, MIN_CALIBRATION_ROWS, kept_gates)
+    fitted = _keep_confirmed_selections(pair, fitted, rows, share)
     fitted = attach_fallback_models(ModelPair(tower, hub, fitted), rows).gates
-    fitted = add_calibration_profiles(fitted, pair.schema, rows)
-    gates = (old if old.decision_type in fixed_types else new for old, new in zip(pair.gates, fitted, strict=True))
+    gates = []
+    for old, new in zip(pair.gates, add_calibration_profiles(fitted, pair.schema, rows), strict=True):
+        if old.decision_type in fixed_types:  # All gates share the coarse levels, which build on their row encodings.
+            encoding_names = ("row_encoding", "coarse_encoding") if new.row_encoding else ()
+            new = _copy_fields(new, replace_teacher(old, tower), *encoding_names)
+        gates.append(new)
     return ModelPair(tower, hub, tuple(gates))
+
+
+def _copy_fields(source: Gate, target: Gate, *names: str) -> Gate:
+    return msgspec.structs.replace(target, **{name: getattr(source, name) for name in names})
 
 
 def _keep_confirmed_selections(
@@ -187,11 +212,10 @@ def _keep_confirmed_selections(
     gates, is_escalated = [], PairAnswers(pair, rows).is_escalated
     for old, new in zip(pair.gates, fitted, strict=True):
         flags = is_escalated[rows.decision_types == old.decision_type]
-        if old.scorer and old.scorer == new.scorer and len(flags):
+        if old.scorer and (old.scorer, old.tower_temperature) == (new.scorer, new.tower_temperature) and len(flags):
             limit = 3 * math.sqrt(escalation_share * (1 - escalation_share) / len(flags))
             if abs(flags.mean() - escalation_share) <= limit:
-                selection = {name: getattr(old, name) for name in ("threshold", "tower_temperature", "deferral")}
-                new = msgspec.structs.replace(new, **selection)
+                new = _copy_fields(old, new, "threshold", "deferral")
         gates.append(new)
     return tuple(gates)
 
@@ -231,7 +255,10 @@ def _replace_schema(pair: ModelPair, schema: Schema) -> ModelPair:
 def _combine_gates(tower: LoadedModel, hub: LoadedModel, decision_type: DecisionType) -> Gate:
     """A row encoding and a hub weight are valid only for the pair that they were fitted to."""
     gate, hub_gate = _get_gate(tower, decision_type), _get_gate(hub, decision_type)
-    if gate == hub_gate:
+    has_same_models = gate == hub_gate
+    if decision_type in tower.kept_types:
+        gate = replace_teacher(gate, tower.model)
+    if has_same_models:
         return gate
     if gate.scorer and len(gate.scorer) != 4 * (hub.model.spec.feature_count + 1):
         gate = msgspec.structs.replace(gate, threshold=_DEFAULT_THRESHOLD, scorer=b"", deferral=None)
@@ -243,6 +270,7 @@ def _combine_gates(tower: LoadedModel, hub: LoadedModel, decision_type: Decision
         hub_weight=1.0,
         hub_class_weights=hub_gate.hub_class_weights,
         has_provisional_weights=gate.has_provisional_weights or hub_gate.has_provisional_weights,
+        weight_row_count=gate.weight_row_count if gate.tower_class_weights else hub_gate.weight_row_count,
     )
 
 

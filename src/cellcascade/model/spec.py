@@ -170,6 +170,8 @@ class Gate(msgspec.Struct, frozen=True, array_like=True):
     coarse_encoding: CoarseEncoding | None = None
     """Release 0.4 would leave it out of the content hash."""
     deferral: DeferralRule | None = None
+    has_masked_classes: bool = False
+    """Whether the tower model was seen to mask a class on some rows only. Its lineage then gets no fallback model."""
 
     def remove_deferral(self) -> "Gate":
         """Return a gate that escalates the same share of rows without a DeferralRule."""

@@ -12,6 +12,7 @@ from cellcascade.model.format.tensors import replace_trainable_vector
 from cellcascade.model.publication import calibrate_pair, load_model_pair, prepare_model_pair
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import ModelPair
+from cellcascade.model.training.distillation import replace_teacher
 from cellcascade.model.training.update import select_trainer
 from tests.model.gradient_check import assert_step_follows_gradient
 from tests.model.onnx_files import export_classifiers, write_graph
@@ -55,7 +56,7 @@ def test_new_decision_type_leaves_the_other_one_unchanged_and_both_keep_learning
         trainable_scopes = {name.partition(".")[0] for name in model.spec.list_onnx_trainable_names()}
         assert trainable_scopes == {"handoff", "interference"}
         assert_step_follows_gradient(model, select_trainer(model, None), ROWS)
-    assert pair.gates[1] == released.gates[1]
+    assert pair.gates[1] == replace_teacher(released.gates[1], pair.tower)
 
 
 def test_alternating_publications_do_not_enlarge_the_model(tmp_path):
@@ -89,10 +90,13 @@ def test_calibration_rows_are_needed_only_for_the_decision_types_that_change(tmp
     released, rows = get_trained_pair(), draw_rows(2000, seed=2)
     loaded = load_onto(released, export_classifiers(tmp_path, ("logistic", "logistic"))[1][:1])
     handoff_rows, other_rows = (select_rows(rows, rows.decision_types == index) for index in (0, 1))
-    gates = calibrate_pair(loaded.pair, handoff_rows, SETTINGS, loaded.list_kept_types()).gates
-    assert gates[1] == released.gates[1] and gates[0].threshold != loaded.pair.gates[0].threshold
+    gates = (calibrated := calibrate_pair(loaded.pair, handoff_rows, SETTINGS, loaded.list_kept_gates())).gates
+    assert (
+        gates[1] == replace_teacher(released.gates[1], calibrated.tower)
+        and gates[0].threshold != loaded.pair.gates[0].threshold
+    )
     with pytest.raises(InputError, match="needs 400 handoff rows"):
-        calibrate_pair(loaded.pair, other_rows, SETTINGS, loaded.list_kept_types())
+        calibrate_pair(loaded.pair, other_rows, SETTINGS, loaded.list_kept_gates())
 
 
 def test_file_that_does_not_fit_the_released_models_is_refused_by_name(tmp_path):

@@ -83,8 +83,10 @@ def test_scorer_raises_the_confidence_where_it_is_negative():
 
 def test_blend_uses_the_hub_weight_of_each_decision_type():
     gate = ConfidenceGate(HEADS, (GATES[0], replace(GATES[1], hub_weight=0.25)))
-    blend = gate.blend_probabilities(np.float32([[1, 0, 0]] * 2), np.float32([[0, 1, 0]] * 2), np.uint8([0, 1]))
-    assert blend.tolist() == [[0, 1, 0], [0.75, 0.25, 0]]
+    blend = gate.blend_probabilities(
+        np.float32([[0.75, 0.25, 0]] * 2), np.float32([[0.25, 0.75, 0]] * 2), np.uint8([0, 1])
+    )
+    assert blend.tolist() == [[0.25, 0.75, 0], [0.625, 0.375, 0]]
 
 
 def test_action_has_the_least_expected_cost_and_is_never_a_padding_class():

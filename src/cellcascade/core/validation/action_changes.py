@@ -12,7 +12,7 @@ from cellcascade.generation.operator_messages import ActionChanges, RowSource
 from cellcascade.model.format.rows import allocate_rows, decode_rows, has_schema, select_rows
 from cellcascade.model.schema import Schema
 from cellcascade.model.spec import DecisionType, LabelledRows, ModelPair
-from cellcascade.model.training.action_costs import map_classes
+from cellcascade.model.training.action_costs import map_actions, map_classes
 from cellcascade.model.training.evaluation import PairAnswers
 from cellcascade.model.training.pair import draw_probe_features
 
@@ -55,7 +55,7 @@ def count_action_changes(
             )
             indices = map_classes(*(item.schema.get_output(decision_type.label) for item in (old, new)))
             if len(new.indices) == len(old.indices) > 0:
-                changed_count = int((np.take(indices, old.indices) != new.indices).sum())
+                changed_count = int((map_actions(old.indices, indices) != new.indices).sum())
                 counts[decision_type.label] = changed_count, len(features)
     return ActionChanges(source, counts) if counts else None
 

@@ -17,6 +17,8 @@ from cellcascade.model.spec import ModelPair
 from cellcascade.model.training.action_costs import (
     build_cost_matrix,
     compare_costs,
+    get_action_costs,
+    map_actions,
     map_classes,
     replace_unconfirmed_weights,
 )
@@ -77,19 +79,20 @@ def compare_pairs(
             map_classes(old_output, output),
             np.flatnonzero(new_rows.decision_types == gate.decision_type),
         )
-        indices = indices[np.take(classes, old_actions.indices[indices]) >= 0]
+        indices = indices[map_actions(old_actions.indices[indices], classes) >= 0]
         if len(indices) < MIN_COMPARISON_ROWS:
             continue
         part = WeightedRows(new_rows, rows.weights, rows.senders)[indices]
         labels, weights, ones = part.rows.labels, part.weights, np.ones(len(indices))
-        chosen = np.take(classes, old_actions.indices[indices]), actions.indices[indices]
+        chosen = map_actions(old_actions.indices[indices], classes).astype(np.uint8), actions.indices[indices]
         matrix = build_cost_matrix(pair.schema, gate)
         old_choice, choice = (actions._replace(indices=item, gates=[gate]) for item in chosen)
         (costs,) = compare_costs(part.rows, choice, old_choice, weights)
         cost_error = math.sqrt(costs.variance) / float(weights.sum())  # It allows for a rare, costly label.
         least_cost = min(matrix[matrix > 0].tolist(), default=0.0)
+        row_costs = [(get_action_costs(matrix, labels, item), ones) for item in chosen]
         figures = [
-            _estimate_figure(COST, [(matrix[labels, item], ones) for item in chosen], weights, least_cost, cost_error),
+            _estimate_figure(COST, row_costs, weights, least_cost, cost_error),
             _estimate_figure(LOG_LOSS, [(item[indices], ones) for item in losses], weights, 0.0),
         ]
         for index, name in enumerate(output.class_names if has_class_figures else ()):

@@ -12,6 +12,7 @@ import numpy as np
 import onnx
 import safetensors
 import safetensors.numpy
+from msgspec.structs import replace
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.schema_file import SchemaFile, merge_schemas
@@ -114,12 +115,20 @@ class _ModelSource:
             return [head.decision_type for head in self._stored_model.spec.heads]
         return [decision_type for source in self._sources for decision_type in source.score_names]
 
-    def keep_model(self, kept: KeptModel | None) -> None:
-        """Complete a partial publication. The released defaults and action costs replace those of older exports."""
+    def keep_model(self, kept: KeptModel | None, released: Schema) -> None:
+        """Complete a partial publication. The `released` defaults and action costs replace those that files store."""
+        input_keys = {(item.name, item.dtype, item.shape) for item in released.inputs}
+        output_keys = {(item.name, len(item.class_names)) for item in released.outputs}
         for description, metadata in self._metadata.items():
-            if metadata.source and metadata.schema:
-                inputs = (msgspec.structs.replace(item, defaults=()) for item in metadata.schema.inputs)
-                outputs = (msgspec.structs.replace(item, action_costs=None) for item in metadata.schema.outputs)
+            if metadata.schema:
+                inputs = (
+                    replace(item, defaults=()) if (item.name, item.dtype, item.shape) in input_keys else item
+                    for item in metadata.schema.inputs
+                )
+                outputs = (
+                    replace(item, action_costs=None) if (item.name, len(item.class_names)) in output_keys else item
+                    for item in metadata.schema.outputs
+                )
                 self.schemas[description] = Schema(tuple(inputs), tuple(outputs))
         if kept:
             self._kept, schema = kept, kept.model.resolve_schema(kept.model.spec.feature_count)
@@ -223,9 +232,10 @@ def read_model_pair(
     schema_file = schema_file or SchemaFile()
     tower, hub = _ModelSource(tower_sources, for_hub=False), _ModelSource(hub_sources, for_hub=True)
     kept = fetch_kept_model("tower", tower.list_decision_types()), fetch_kept_model("hub", hub.list_decision_types())
-    if any(kept):
-        tower.keep_model(kept[0])
-        hub.keep_model(kept[1])
+    if released := kept[1] or kept[0]:
+        schema = released.model.resolve_schema(released.model.spec.feature_count)
+        tower.keep_model(kept[0], schema)
+        hub.keep_model(kept[1], schema)
     if not (tower.schemas and hub.schemas):
         raise InputError("give both --tower and --hub, because there is no released generation to take one from")
     schema = merge_schemas(hub.schemas | tower.schemas)

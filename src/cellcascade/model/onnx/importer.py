@@ -26,6 +26,7 @@ from cellcascade.model.onnx.graph import (
     rename_values,
     select_outputs,
 )
+from cellcascade.model.onnx.output_kind import OutputAnalyzer
 from cellcascade.model.onnx.probe import Arrays
 from cellcascade.model.onnx.sensitivity import find_sensitive_tensors
 from cellcascade.model.onnx.session import OnnxRuntime, OnnxRuntimeError
@@ -40,6 +41,7 @@ _MIN_PROBABILITY = 1e-6
 _MAX_ADDED_PROBABILITY = 2e-5
 """The sum over the classes of what keeps the logarithm of each probability finite."""
 _TIE_BREAK_LOGIT = np.array(2e-5, np.float32)
+_MASKED_LOGIT = np.array(-1e9, np.float32)
 _MIN_OPSET_VERSION = 13
 _MAX_EXAMPLE_CANDIDATE_COUNT = 240
 
@@ -182,8 +184,9 @@ def _convert_nodes(file: OnnxFile, scope: str, opset_version: int, schema: Schem
         nodes.add_node("Cast", _add_unpacking(nodes, name, item), to=value.type.tensor_type.elem_type)
         nodes[-1].output[0] = value.name
     nodes.extend(graph.node)
+    analyzer = OutputAnalyzer(graph)
     for output in file.outputs:
-        logits = _add_logits(nodes, prefix + output.name, file.probe.outputs[output.name].shape[1:], output)
+        logits = _add_logits(nodes, prefix + output.name, file.probe.outputs[output.name].shape[1:], output, analyzer)
         if output.has_label_tie_break:
             _add_tie_break(nodes, logits, f"{prefix}{output.label_name}", output)
         nodes[-1].output[0] = get_logits_name(output.head)
@@ -225,7 +228,13 @@ def _add_unpacking(nodes: NodeList, name: str, item: InputSpec) -> str:
     return total
 
 
-def _add_logits(nodes: NodeList, name: str, row_shape: tuple[int, ...], output: OnnxOutput) -> str:
+def _add_logits(
+    nodes: NodeList, name: str, row_shape: tuple[int, ...], output: OnnxOutput, analyzer: OutputAnalyzer
+) -> str:
+    """A probability of 0 masks its class after a softmax or a mask. That of a tree or a rounded sigmoid does not."""
+    if row_shape == (output.head.class_count,) and (logits := analyzer.find_softmax_input(name)):
+        return nodes.add_node("Cast", logits, to=TensorProto.FLOAT)
+    has_mask = analyzer.has_probability_mask(name)
     name = nodes.add_node("Cast", name, to=TensorProto.FLOAT)
     if len(row_shape) != 1:
         name = nodes.add_node("Reshape", name, np.array([-1, max(row_shape, default=1)]))
@@ -240,7 +249,13 @@ def _add_logits(nodes: NodeList, name: str, row_shape: tuple[int, ...], output: 
     if output.kind == "logits":
         return name
     floor = np.array(min(_MIN_PROBABILITY, _MAX_ADDED_PROBABILITY / output.head.class_count), np.float32)
-    return nodes.add_node("Log", nodes.add_node("Add", nodes.add_node("Relu", name), floor))  # 1 - p can be negative.
+    logits = nodes.add_node("Log", nodes.add_node("Add", nodes.add_node("Relu", name), floor))  # 1 - p can be negative.
+    if not has_mask:
+        return logits
+    zero = np.zeros((), np.float32)
+    return nodes.add_node(
+        "Add", logits, nodes.add_node("Where", nodes.add_node("Equal", name, zero), _MASKED_LOGIT, zero)
+    )
 
 
 def _add_tie_break(nodes: NodeList, logits: str, label: str, output: OnnxOutput) -> None:

@@ -49,6 +49,17 @@ class OutputAnalyzer:
         node = self._find_producer(name)
         return node if node.op_type in _CLASSIFIER_OPERATORS else None
 
+    def find_softmax_input(self, name: str) -> str | None:
+        """Return the logits of which the matrix `name` is the softmax."""
+        node = self._find_producer(name)
+        return node.input[0] if node.op_type == "Softmax" and get_attributes(node).get("axis", -1) in (1, -1) else None
+
+    def has_probability_mask(self, name: str) -> bool:
+        """Whether the probabilities `name` pass through a product or a selection that depends on other values."""
+        node = self._find_producer(name, ("Div", *_SELECTION_OPERATORS))
+        operand_count = sum(bool(self._get_source_kinds(item)) for item in node.input)
+        return node.op_type == "Where" or (node.op_type == "Mul" and operand_count == 2)
+
     def is_log_probability(self, name: str) -> bool:
         """The logarithm of a quotient is taken for log odds."""
         node = self._find_producer(name, _SELECTION_OPERATORS)

@@ -39,7 +39,7 @@ def list_dense_tensors(graph: onnx.GraphProto, tensors: Mapping[str, Array]) -> 
     products = {node.output[0] for node in graph.node if is_dense_layer(node, tensors)}
     for node in reversed(graph.node):
         is_dense = is_dense_layer(node, tensors)
-        if node.op_type == "Shape":
+        if node.op_type in ("Shape", "Equal"):
             continue
         if blocked_names.intersection(node.output) or not (is_dense or node.op_type in GRADIENT_RULES):
             blocked_names.update(filter(None, node.input))

@@ -13,13 +13,19 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellcascade.model.schema import Schema
+from cellcascade.model.schema import MAX_CLASS_COUNT, Schema
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.spec import DecisionType, Floats, Gate, Head
 
 _SLICE_ROWS = 128  # The lists of many rows would make the garbage collector slow.
 _MIN_COST = 1e-30
 _MAX_ROUNDING_ERROR = 1e-6  # Of a confidence in float32.
+_MIN_UNMASKED_PROBABILITY = 1e-37
+"""Below this, float32 underflows. Such a class is masked, and is never the action, however cheap."""
+_MAX_LOOP_CLASS_COUNT = 8
+
+FAILED_ACTION = MAX_CLASS_COUNT
+"""In evaluations, the action of a row on which the model fails. No class has this index."""
 
 ACTION_RAMP_MARGIN = 0.25
 """An action's score counts fully from this margin, and not at all at a tie, where rounding decides the action."""
@@ -63,12 +69,15 @@ class ConfidenceGate:
         self._head_gates: dict[int, _HeadGate] = {}
         self._action_costs: dict[int, tuple[tuple[float, ...], ...]] = {}
         """By decision type, action and label."""
+        self._large_costs: dict[int, NDArray[np.float64]] = {}
         scorers: list[Floats] = []
         for gate in gates:
             index, columns = int(gate.decision_type), self._hub.column_slices[gate.decision_type]
             self.thresholds[index] = gate.threshold
             if schema is not None and (costs := schema.get_output(gate.decision_type.label).action_costs):
                 self._action_costs[index] = tuple(zip(*costs, strict=True))
+                if len(costs) > _MAX_LOOP_CLASS_COUNT:
+                    self._large_costs[index] = np.array(self._action_costs[index], np.float64)
             margin_costs, own_scorers = gate.deferral.margin_costs if gate.deferral else (), split_scorers(gate)
             self._head_gates[index] = _HeadGate(
                 columns,
@@ -108,6 +117,8 @@ class ConfidenceGate:
                 expected_costs = []
                 for costs in margin_costs:
                     expected_costs.append(sum(map(mul, costs, probabilities)))
+                if len(margin_costs) == len(weights) > 2:  # Otherwise no index is a class, or no masked one is cheap.
+                    _exclude_masked_actions(expected_costs, probabilities)
                 lowest, second_lowest = sorted(expected_costs)[:2]
                 action = expected_costs.index(lowest)
                 confidence = 1.0 - 2 * lowest / (lowest + second_lowest + _MIN_COST)
@@ -130,18 +141,32 @@ class ConfidenceGate:
         return answers
 
     def blend_row(self, tower: Sequence[float], hub: Sequence[float], decision_type: int) -> list[float]:
-        """Return the probabilities of an escalated decision, from those of both models."""
-        hub_weight, blended = self._hub_weights[decision_type], []
+        """Return the probabilities of an escalated decision. A class that either model masks stays masked."""
+        hub_weight, blended, masked_share = self._hub_weights[decision_type], [], 0.0
         for index, local in enumerate(tower):  # A comprehension with a strict `zip` takes twice as long.
-            blended.append(hub_weight * hub[index] + (1 - hub_weight) * local)
-        return blended
+            remote = hub[index]
+            value = hub_weight * remote + (1 - hub_weight) * local
+            if local < _MIN_UNMASKED_PROBABILITY or remote < _MIN_UNMASKED_PROBABILITY:
+                masked_share, value = masked_share + value, 0.0
+            blended.append(value)
+        if not masked_share:
+            return blended
+        total = sum(blended)
+        return [value / total for value in blended] if total else list(tower)
 
     def choose_action(self, probabilities: Sequence[float], decision_type: int) -> int:
-        """Return the action of least expected cost. Without action costs, that is the most probable class."""
+        """Return the unmasked action of least expected cost. Without action costs, that is the most probable class."""
         if decision_type not in self._action_costs:
             return probabilities.index(max(probabilities))
-        expected_costs = [sum(map(mul, costs, probabilities)) for costs in self._action_costs[decision_type]]
-        return expected_costs.index(min(expected_costs))
+        if (matrix := self._large_costs.get(decision_type)) is None:
+            expected_costs = [sum(map(mul, costs, probabilities)) for costs in self._action_costs[decision_type]]
+        else:
+            expected_costs = matrix.dot(np.fromiter(probabilities, np.float64, len(matrix))).tolist()
+        action = expected_costs.index(min(expected_costs))
+        if probabilities[action] < _MIN_UNMASKED_PROBABILITY:
+            _exclude_masked_actions(expected_costs, probabilities)
+            return expected_costs.index(min(expected_costs))
+        return action
 
     def compute_hub_probabilities(self, logits: Floats, decision_types: NDArray[np.uint8]) -> Floats:
         return self._hub.compute_probabilities(logits, decision_types)
@@ -163,4 +188,13 @@ class ConfidenceGate:
         return np.array(rows, np.float32).reshape(-1, self.class_count)
 
     def choose_actions(self, probabilities: Floats, decision_types: NDArray[np.uint8]) -> NDArray[np.uint8]:
-        return np.fromiter(map(self.choose_action, probabilities.tolist(), decision_types.tolist()), np.uint8)
+        """A row without probabilities gets FAILED_ACTION."""
+        actions = np.fromiter(map(self.choose_action, probabilities.tolist(), decision_types.tolist()), np.uint8)
+        actions[np.isnan(probabilities).any(axis=1)] = FAILED_ACTION
+        return actions
+
+
+def _exclude_masked_actions(expected_costs: list[float], probabilities: Sequence[float]) -> None:
+    for index in range(len(expected_costs)):
+        if probabilities[index] < _MIN_UNMASKED_PROBABILITY:
+            expected_costs[index] = inf

@@ -24,6 +24,7 @@ class HeadSoftmax:
         for head in heads:
             stop = start + head.class_count
             scale = 1 / (temperatures or {}).get(head.decision_type, 1.0)
+            self._columns[:, head.decision_type] = start  # Padding must not read another head, which may be NaN.
             self._columns[: head.class_count, head.decision_type] = range(start, stop)
             self._padding[: head.class_count, head.decision_type] = 0
             self._scales[head.decision_type] = scale

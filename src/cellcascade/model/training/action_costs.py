@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
 from cellcascade.model.schema import OutputSpec, Schema
+from cellcascade.model.serving.gate import FAILED_ACTION
 from cellcascade.model.spec import DecisionType, Floats, Gate, LabelledRows
 
 MAX_COST_INCREASE = 0.05
@@ -94,6 +95,19 @@ def build_cost_matrix(schema: Schema, gate: Gate) -> CostMatrix:
     return np.asarray(_subtract_diagonal(costs) * (weights / weights.min())[:, np.newaxis])
 
 
+def get_action_costs(matrix: CostMatrix, labels: NDArray[np.integer], actions: NDArray[np.integer]) -> CostMatrix:
+    """Return the cost of each row. FAILED_ACTION costs as much as the worst action for the row's label."""
+    padded = np.column_stack([matrix, matrix.max(axis=1)])
+    return np.asarray(padded[labels, np.minimum(actions, len(matrix))])
+
+
+def map_actions(actions: NDArray[np.uint8], class_indices: Sequence[int] | NDArray[np.intp]) -> NDArray[np.intp]:
+    """Return the entry of `class_indices` for each action, or -1 if it has none. FAILED_ACTION stays."""
+    table = np.full(FAILED_ACTION + 1, -1)
+    table[: len(class_indices)], table[FAILED_ACTION] = class_indices, FAILED_ACTION
+    return table[actions]
+
+
 def map_classes(source: OutputSpec, target: OutputSpec) -> list[int]:
     """Return the index in `target` of each class of `source`, or -1. A class that is only renamed keeps its index."""
 
@@ -140,8 +154,9 @@ def compare_costs(
         shared, is_shared = indices[indices >= 0], indices >= 0
         costs = build_cost_matrix(actions.schema, gate)[np.ix_(shared, shared)]
         reference_costs = build_cost_matrix(reference.schema, reference_gate)[np.ix_(is_shared, is_shared)]
-        to_shared, reference_to_shared = np.full((2, 256), -1)
+        to_shared, reference_to_shared = np.full((2, FAILED_ACTION + 1), -1)
         to_shared[shared] = reference_to_shared[np.flatnonzero(is_shared)] = np.arange(len(shared))
+        to_shared[FAILED_ACTION] = reference_to_shared[FAILED_ACTION] = FAILED_ACTION
         columns = np.stack([to_shared[rows.labels], to_shared[actions.indices], reference_to_shared[reference.indices]])
         if not (mask := (rows.decision_types == gate.decision_type) & (columns >= 0).all(axis=0)).any():
             continue
@@ -158,8 +173,9 @@ def _sum_costs(matrix: CostMatrix, columns: NDArray[np.integer], weights: Floats
     low in a sample that lacks the rare, costly label.
     """
     labels, actions, reference_actions = columns
-    costs, reference_costs = matrix[labels, actions], matrix[labels, reference_actions]
-    by_label = matrix[:, actions] - matrix[:, reference_actions]
+    costs, reference_costs = (get_action_costs(matrix, labels, item) for item in (actions, reference_actions))
+    all_labels = np.arange(len(matrix))[:, np.newaxis]
+    by_label = get_action_costs(matrix, all_labels, actions) - get_action_costs(matrix, all_labels, reference_actions)
     variances = np.maximum((costs - reference_costs) ** 2, -by_label.max(axis=0) * by_label.min(axis=0))
     return float(costs @ weights), float(reference_costs @ weights), float(variances @ weights**2)
 

@@ -1,16 +1,19 @@
 """Fits a model pair's gates to labelled rows (journal/learned-gate.md)."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Collection, Sequence
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from cellcascade.errors import InputError
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.runtime import compute_all_logits
-from cellcascade.model.spec import Floats, Gate, LabelledRows, Model, ModelPair
+from cellcascade.model.spec import DecisionType, Floats, Gate, LabelledRows, Model, ModelPair
+from cellcascade.model.training.action_costs import Actions, compare_costs, find_regression
 from cellcascade.model.training.class_weights import compute_losses
 from cellcascade.model.training.deferral import DeferralRows, fit_deferral
 from cellcascade.model.training.distillation import attach_fallback_models
@@ -30,6 +33,11 @@ _EQUAL_WEIGHT = 1 / 2
 almost no action."""
 _MIN_BLEND_ROWS = 64
 _MAX_ESCALATED_LOSS_INCREASE = 0.01
+_PARTIAL_TEMPERATURE_COUNT = 6
+_MIN_HARM_STANDARD_ERRORS = 2.0
+
+Part = tuple[DecisionType, bool]
+"""One model's answers to a decision type. The second item is true for the hub model."""
 
 
 def create_initial_gates(tower: Model) -> list[Gate]:
@@ -45,12 +53,14 @@ def calibrate_gates(
     weights: Floats | None = None,
     previous_gates: Sequence[Gate] = (),
     min_row_count: int = 0,
+    kept_parts: Collection[Part] = (),
 ) -> tuple[Gate, ...]:
     """Return gates that minimize log loss and escalate `escalation_share` of each decision type's weighted rows.
 
     With fewer than MIN_CALIBRATION_ROWS rows, a previous gate keeps its temperatures and selection. A decision type
     with neither rows nor a previous gate never escalates. Raise InputError if both models answer fewer than
     `min_row_count` rows of a decision type that has rows. Without `previous_gates`, the gates get fallback models.
+    A model in `kept_parts` keeps its temperature, unless that raises the cost of its actions.
     """
     fitters, gates = (
         _create_fitters(tower, hub, rows, np.ones(len(rows), np.float32) if weights is None else weights),
@@ -58,16 +68,16 @@ def calibrate_gates(
     )
     for gate in previous_gates or create_initial_gates(tower):
         fitter = fitters.get(gate.decision_type)
-        if (
-            row_count := fitter.row_count if fitter else 0
-        ) < min_row_count and gate.decision_type in rows.decision_types:
+        row_count = fitter.row_count if fitter else 0
+        is_kept = all((gate.decision_type, for_hub) in kept_parts for for_hub in (False, True))
+        if row_count < min_row_count and gate.decision_type in rows.decision_types and not is_kept:
             raise InputError(
                 f"calibration needs {min_row_count} {gate.decision_type.label} rows, but the models answer only "
                 f"{row_count}; the others give NaN or infinite outputs, or have an unknown index or category"
             )
         if fitter:
             if not previous_gates or fitter.row_count >= MIN_CALIBRATION_ROWS:
-                gate = fitter.fit_selection(fitter.fit_temperatures(gate), escalation_share)
+                gate = fitter.fit_selection(fitter.fit_temperatures(gate, kept_parts), escalation_share)
             if increases := fitter.estimate_loss_increases(gate):
                 best_weight = min(increases, key=increases.__getitem__)
                 gate = replace(gate, hub_weight=max(best_weight, min(_find_safe_weight(increases), _EQUAL_WEIGHT)))
@@ -120,12 +130,11 @@ class _GateFitter:
         self._tower_logits = tower_logits
         self._hub_logits = hub_logits
 
-    def fit_temperatures(self, gate: Gate) -> Gate:
-        return replace(
-            gate,
-            tower_temperature=self._fit_temperature(gate, for_hub=False),
-            hub_temperature=self._fit_temperature(gate, for_hub=True),
+    def fit_temperatures(self, gate: Gate, kept_parts: Collection[Part]) -> Gate:
+        tower, hub = (
+            self._fit_temperature(gate, item, (gate.decision_type, item) in kept_parts) for item in (False, True)
         )
+        return replace(gate, tower_temperature=tower, hub_temperature=hub)
 
     def fit_selection(self, gate: Gate, escalation_share: float) -> Gate:
         tower, hub, _ = self._evaluate_gate(gate)
@@ -133,7 +142,10 @@ class _GateFitter:
         return fit_deferral(gate, self._schema, rows, escalation_share, self.row_count >= MIN_CALIBRATION_ROWS)
 
     def estimate_loss_increases(self, gate: Gate) -> dict[float, float]:
-        """Return, by hub weight, a pessimistic estimate of what escalation adds to the least confident rows' loss."""
+        """Return, by hub weight, a pessimistic estimate of what escalation adds to the least confident rows' loss.
+
+        It is infinite for a weight that raises the cost of their actions.
+        """
         if self.row_count < MIN_COMPARISON_ROWS:
             return {}
         tower, hub, confidence = self._evaluate_gate(gate)
@@ -142,22 +154,63 @@ class _GateFitter:
         tower_losses, increases = compute_losses(tower, rows, [gate]), {}
         for weight in HUB_WEIGHTS:
             applied_gate = ConfidenceGate(self._heads, [replace(gate, hub_weight=weight)])
-            losses = compute_losses(applied_gate.blend_probabilities(tower, hub, rows.decision_types), rows, [gate])
-            increases[weight] = compare_losses(losses, tower_losses, self._weights[indices]).upper_estimate
+            blended = applied_gate.blend_probabilities(tower, hub, rows.decision_types)
+            comparison = compare_losses(compute_losses(blended, rows, [gate]), tower_losses, self._weights[indices])
+            is_costlier = self._is_costlier(gate, blended, tower, _MIN_HARM_STANDARD_ERRORS, indices)
+            increases[weight] = math.inf if is_costlier else comparison.upper_estimate
         return increases
 
-    def _fit_temperature(self, gate: Gate, for_hub: bool) -> float:
-        """Return the best temperature, unless sampling noise can explain its gain over that of `gate`."""
+    def _fit_temperature(self, gate: Gate, for_hub: bool, is_kept: bool) -> float:
+        """Return the temperature of least log loss that does not raise the cost of the model's actions.
+
+        A temperature moves the probabilities of a rare class across the thresholds that action costs set, so the loss
+        alone cannot decide. That of `gate` stays if sampling noise can explain the gain over it.
+        """
         softmax, logits = HeadSoftmax(self._heads), self._hub_logits if for_hub else self._tower_logits
-        previous = gate.hub_temperature if for_hub else gate.tower_temperature
+
+        def compute_probabilities(temperature: float) -> Floats:
+            return softmax.compute_probabilities(logits / np.float32(temperature), self._rows.decision_types)
 
         def evaluate_temperature(temperature: float) -> Floats:
-            probabilities = softmax.compute_probabilities(logits / np.float32(temperature), self._rows.decision_types)
-            return compute_losses(probabilities, self._rows, [gate], for_hub)
+            return compute_losses(compute_probabilities(temperature), self._rows, [gate], for_hub)
 
+        def is_costlier(temperature: float, reference: float, min_standard_errors: float) -> bool:
+            if temperature == reference or not self._schema.get_output(gate.decision_type.label).action_costs:
+                return False  # No temperature changes the most probable class.
+            probabilities = compute_probabilities(temperature), compute_probabilities(reference)
+            return self._is_costlier(gate, *probabilities, min_standard_errors)
+
+        previous = gate.hub_temperature if for_hub else gate.tower_temperature
+        previous = 1.0 if is_costlier(previous, 1.0, _MIN_HARM_STANDARD_ERRORS) else previous
+        if is_kept:
+            return previous
         best = min(_TEMPERATURES, key=lambda temperature: float(evaluate_temperature(temperature) @ self._weights))
-        comparison = compare_losses(evaluate_temperature(previous), evaluate_temperature(best), self._weights)
-        return best if comparison.is_significant else previous
+        for candidate in np.geomspace(best, previous, _PARTIAL_TEMPERATURE_COUNT, endpoint=False).tolist():
+            losses = evaluate_temperature(previous), evaluate_temperature(candidate)
+            if not compare_losses(*losses, self._weights).is_significant:
+                break
+            if not any(is_costlier(candidate, reference, 0) for reference in {previous, 1.0}):
+                return float(candidate)
+        return previous
+
+    def _is_costlier(
+        self,
+        gate: Gate,
+        probabilities: Floats,
+        reference: Floats,
+        min_standard_errors: float,
+        index: slice | NDArray[np.intp] = slice(None),
+    ) -> bool:
+        """Compare the actions on the rows at `index`. Measured class weights never excuse a higher declared cost."""
+        rows, applied_gate = select_rows(self._rows, index), ConfidenceGate(self._heads, [gate], self._schema)
+        indices = [applied_gate.choose_actions(item, rows.decision_types) for item in (probabilities, reference)]
+        has_costs = self._schema.get_output(gate.decision_type.label).action_costs
+        for weighted_gate in {gate, replace(gate, tower_class_weights=()) if has_costs else gate}:
+            actions, reference_actions = (Actions(item, self._schema, [weighted_gate]) for item in indices)
+            comparisons = compare_costs(rows, actions, reference_actions, self._weights[index])
+            if find_regression(comparisons, 0, min_standard_errors):
+                return True
+        return False
 
     def _evaluate_gate(self, gate: Gate) -> tuple[Floats, Floats, Floats]:
         """Return the tower's probabilities, the hub's probabilities and the confidence."""

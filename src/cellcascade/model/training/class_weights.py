@@ -68,18 +68,19 @@ def measure_class_weights(
     if not len(labels):
         return expected
     logits = np.maximum(logits[mask] - logits[mask].max(axis=1, keepdims=True), _MIN_LOGIT)
-    slope, log_weights, loss = _fit_shift(logits, labels, None)
+    slope, shift, loss = _fit_shift(logits, labels, None)
     constant_loss = -np.log(np.bincount(labels)[labels] / len(labels)).sum()
     temperature = gate.hub_temperature if for_hub else gate.tower_temperature
     if slope * temperature < min_slope or loss > (1 - _MIN_EXPLAINED_LOSS_SHARE) * constant_loss:
         return expected
+    log_weights = _limit_shift(shift, logits, labels)
 
     def is_consistent(weights: Sequence[float]) -> bool:
         """A likelihood-ratio test. A steep slope magnifies a shift that hardly moves the model's thresholds."""
         logs = np.log(weights) - np.log(weights).mean() if weights else np.zeros(class_count)
         if np.ptp(log_weights - logs) < math.log(_MIN_WEIGHT_RATIO) * max(slope, 1):
             return True
-        statistic = 2 * (_fit_shift(logits, labels, logs)[2] - loss)
+        statistic = 2 * (_fit_shift(logits, labels, logs + shift - log_weights)[2] - loss)
         return statistic < (math.sqrt(class_count - 1) - 1 + _MIN_STANDARD_ERRORS) ** 2
 
     is_shifted = not is_consistent(())
@@ -93,6 +94,24 @@ def measure_class_weights(
 def count_minority_rows(rows: LabelledRows, decision_type: DecisionType) -> int:
     counts = np.bincount(rows.labels[rows.decision_types == decision_type], minlength=1)
     return int(counts.sum() - counts.max())
+
+
+def _limit_shift(shift: Doubles, logits: Doubles, labels: NDArray[np.uint8]) -> Doubles:
+    """Return the part of `shift` that the model's own probabilities show too.
+
+    An overconfident model of a rare class needs a shift beside its slope, although its mean probability is right.
+    The weights under which training would leave the model's biases unchanged are 1 for such a model.
+    """
+    class_count, probabilities = logits.shape[1], np.exp(logits - np.logaddexp.reduce(logits, axis=1, keepdims=True))
+    errors = np.full((class_count, class_count), _PRIOR_PRECISION / class_count)  # By label and predicted class.
+    np.add.at(errors, labels, probabilities)
+    equations = errors.T - np.diag(errors.sum(axis=1))  # Each class's bias has a weighted gradient of 0.
+    commonest = np.bincount(labels).argmax()
+    equations[commonest] = unit_vector = np.eye(class_count)[commonest]  # One equation is redundant.
+    stationary = np.log(np.linalg.solve(equations, unit_vector))
+    limited = np.median([np.zeros(class_count), shift - shift[commonest], stationary], axis=0)
+    is_confirmed = np.ptp(shift - limited) < math.log(_MIN_WEIGHT_RATIO) <= np.ptp(limited)
+    return shift if is_confirmed else np.asarray(limited - limited.mean())
 
 
 def _fit_shift(logits: Doubles, labels: NDArray[np.uint8], fixed: Doubles | None) -> tuple[float, Doubles, float]:

@@ -28,6 +28,7 @@ _MAX_COLUMN_COUNT, _HIDDEN_WIDTH = 48, 16
 _STEP_COUNT, _BATCH_ROWS, _LEARNING_RATE, _WEIGHT_DECAY = 300, 128, 0.03, 0.02
 _SPREAD_COUNT = 2
 """An input is nearly linear within this many standard deviations."""
+_MIN_OUTLIER_SPREAD_COUNT = 25
 _MIN_MASKED_LOGIT_GAP = 1000
 """The tower model excludes a class whose logit is this far below the highest."""
 
@@ -36,15 +37,16 @@ def attach_fallback_models(pair: ModelPair, rows: LabelledRows) -> ModelPair:
     """Return `pair` with fallback models of its tower model. The labels of `rows` are not used.
 
     A gate keeps a fallback model that has this teacher. With fewer than MIN_DISTILLATION_ROWS rows, the others get
-    none. A decision type with too few rows of its own uses all rows.
+    none. A decision type with too few rows of its own uses all rows. A fallback model cannot know on which rows the
+    tower model masks a class, so a gate that has shown such a mask never gets one.
     """
     gates = []
     for head, gate in zip(pair.tower.spec.heads, pair.gates, strict=True):
-        if not _has_current_fallback(pair, head, gate):
+        if not (gate.has_masked_classes or _has_current_fallback(pair, head, gate)):
             is_own = rows.decision_types == head.decision_type
-            indices = np.flatnonzero(is_own if is_own.sum() >= MIN_DISTILLATION_ROWS else np.ones_like(is_own))
+            features = rows.features[is_own] if is_own.sum() >= MIN_DISTILLATION_ROWS else rows.features
             with np.errstate(all="ignore"):
-                gate = replace(gate, fallback=_distill_head(pair, head, gate, rows.features[indices[:_MAX_ROWS]]))
+                gate = _replace_fallback(pair, head, gate, features)
         gates.append(gate)
     return dataclasses.replace(pair, gates=tuple(gates))
 
@@ -72,16 +74,44 @@ def _has_current_fallback(pair: ModelPair, head: Head, gate: Gate) -> bool:
     return False
 
 
-def _distill_head(pair: ModelPair, head: Head, gate: Gate, features: Floats) -> bytes:
-    """Return an encoded FallbackHead, or no bytes if it would choose an action that the tower model excludes."""
+def _replace_fallback(pair: ModelPair, head: Head, gate: Gate, features: Floats) -> Gate:
     if len(features) < MIN_DISTILLATION_ROWS:
-        return b""
-    is_integer = pair.schema.is_integer_column
-    features = _add_mixed_rows(features, is_integer)
+        return replace(gate, fallback=b"")
+    if _has_varying_mask(pair, head, features):
+        return replace(gate, fallback=b"", has_masked_classes=True)
+    return replace(gate, fallback=_distill_head(pair, head, gate, features))
+
+
+def _has_varying_mask(pair: ModelPair, head: Head, features: Floats) -> bool:
+    """A gap that grows with an outlying value, such as a sentinel in a dense layer, is no mask."""
+    features, gaps = _select_answered_rows(pair, head, features)
+    is_masked = gaps >= _MIN_MASKED_LOGIT_GAP
+    if (is_masked == is_masked[:1]).all():
+        return False
+    offsets, scales = compute_robust_scaling(features)
+    is_outlier = np.abs(features - offsets) * scales > _MIN_OUTLIER_SPREAD_COUNT
+    doubled_gaps = _compute_gaps(pair, head, np.where(is_outlier, 2 * features - offsets, features))
+    is_masked &= ~(doubled_gaps > 1.5 * gaps)
+    return bool((is_masked != is_masked[:1]).any())
+
+
+def _compute_gaps(pair: ModelPair, head: Head, features: Floats) -> Floats:
+    """Return how far each logit of the tower model is below the highest of its row."""
     logit_columns = HeadSoftmax(pair.tower.spec.heads).column_slices[head.decision_type]
     logits = compute_all_logits(pair.tower, features)[:, logit_columns]
-    gaps = logits.max(axis=1, keepdims=True) - logits
-    features, gaps = (array[~np.isnan(gaps).any(axis=1)] for array in (features, gaps))
+    return np.asarray(logits.max(axis=1, keepdims=True) - logits)
+
+
+def _select_answered_rows(pair: ModelPair, head: Head, features: Floats) -> tuple[Floats, Floats]:
+    """Return the rows that the tower model answers, and their gaps."""
+    is_answered = ~np.isnan(gaps := _compute_gaps(pair, head, features)).any(axis=1)
+    return features[is_answered], gaps[is_answered]
+
+
+def _distill_head(pair: ModelPair, head: Head, gate: Gate, features: Floats) -> bytes:
+    """Return an encoded FallbackHead, or no bytes if it would choose an action that the tower model excludes."""
+    is_integer = pair.schema.is_integer_column
+    features, gaps = _select_answered_rows(pair, head, _add_mixed_rows(features, is_integer))
     if len(features) < MIN_DISTILLATION_ROWS:
         return b""
     targets = np.exp(-gaps / np.float32(gate.tower_temperature))
@@ -106,9 +136,11 @@ def _distill_head(pair: ModelPair, head: Head, gate: Gate, features: Floats) -> 
 
 
 def _add_mixed_rows(features: Floats, is_integer_column: NDArray[np.bool_]) -> Floats:
-    """Fill up to the row limit with rows that take some of their float values from a second row."""
+    """Sample down to the row limit, or fill up to it with rows that take some float values from a second row."""
     row_limit = min(max(_MAX_VALUE_COUNT // features.shape[1], MIN_DISTILLATION_ROWS), _MAX_ROWS)
-    random, features = np.random.default_rng(0), features[:row_limit]
+    random = np.random.default_rng(0)
+    if len(features) > row_limit:  # A file may be sorted by time or by label.
+        features = features[random.choice(len(features), row_limit, replace=False)]
     first, second = features[random.integers(len(features), size=(2, row_limit - len(features)))]
     is_mixed = (random.random(first.shape) < _MIXED_COLUMN_SHARE) & ~is_integer_column
     return np.concatenate([features, np.where(is_mixed, second, first)])

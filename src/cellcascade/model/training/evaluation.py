@@ -54,10 +54,9 @@ class PairAnswers:
                 compute_all_logits(pair.tower, features), decision_types, features
             )
             hub = gate.compute_hub_probabilities(compute_all_logits(pair.hub, features, for_hub=True), decision_types)
-        cascade = tower.copy()
-        cascade[is_low] = gate.blend_probabilities(tower[is_low], hub[is_low], decision_types[is_low])
         self.is_escalated: NDArray[np.bool_] = is_low
-        self.probabilities: dict[str, Floats] = {"tower": tower, "hub": hub, "cascade": cascade}
+        self.probabilities: dict[str, Floats] = {"tower": tower, "hub": hub}
+        self.probabilities["cascade"] = self._blend_probabilities(is_low)
         self.losses = {
             name: compute_losses(values, rows, pair.gates, for_hub=name == "hub")
             for name, values in self.probabilities.items()
@@ -71,13 +70,16 @@ class PairAnswers:
 
     def compare_escalation(self, is_escalated: NDArray[np.bool_]) -> Comparisons:
         """Compare the cost of escalating the rows in `is_escalated` with that of the tower model alone."""
+        actions = choose_pair_actions(self._pair, self._blend_probabilities(is_escalated), self._rows)
+        return compare_costs(self._rows, actions, self.choose_actions("tower"))
+
+    def _blend_probabilities(self, is_escalated: NDArray[np.bool_]) -> Floats:
         probabilities, hub = self.probabilities["tower"].copy(), self.probabilities["hub"]
         mask = is_escalated & np.isfinite(hub).all(axis=1)  # A tower keeps its own answer if the hub has none.
         probabilities[mask] = self._gate.blend_probabilities(
             probabilities[mask], hub[mask], self._rows.decision_types[mask]
         )
-        actions = choose_pair_actions(self._pair, probabilities, self._rows)
-        return compare_costs(self._rows, actions, self.choose_actions("tower"))
+        return probabilities
 
 
 def evaluate_pair(pair: ModelPair, rows: LabelledRows) -> PairQuality:

@@ -3,7 +3,7 @@
 Calibration rows that were resampled show other weights than the fleet's traffic, and some pairs have no such rows.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import Gate, LabelledRows, ModelPair
-from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, create_initial_gates
+from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, Part, create_initial_gates
 from cellcascade.model.training.class_weights import MIN_FLEET_SLOPE, count_minority_rows, measure_class_weights
 
 _MIN_IMPORT_SLOPE = 0.1
@@ -19,15 +19,31 @@ _MIN_IMPORT_SLOPE = 0.1
 _MIN_MINORITY_ROWS = 100
 
 
-def create_weighted_gates(pair: ModelPair, rows: LabelledRows) -> tuple[Gate, ...]:
-    """Return uncalibrated gates with the class weights that the operator's calibration `rows` show."""
-    initial_gates = create_initial_gates(pair.tower)
-    gates = [
-        replace(gate, has_provisional_weights=True) if gate.tower_class_weights or gate.hub_class_weights else initial
-        for initial, gate in zip(
-            initial_gates, _measure_gates(pair, initial_gates, rows, _MIN_IMPORT_SLOPE), strict=True
+def create_weighted_gates(pair: ModelPair, rows: LabelledRows, kept_gates: Mapping[Part, Gate]) -> tuple[Gate, ...]:
+    """Return uncalibrated gates with the class weights that the operator's calibration `rows` show.
+
+    A kept model has the weights of its entry in `kept_gates`. Few rows of the rare classes cannot show that a model
+    has none.
+    """
+    gates = []
+    for gate in _measure_gates(pair, create_initial_gates(pair.tower), rows, _MIN_IMPORT_SLOPE):
+        tower, hub = (kept_gates.get((gate.decision_type, for_hub), gate) for for_hub in (False, True))
+        is_provisional = any(
+            item.has_provisional_weights
+            if item is not gate
+            else bool(gate.get_class_weights(for_hub)) or gate.weight_row_count < _MIN_MINORITY_ROWS
+            for for_hub, item in ((False, tower), (True, hub))
         )
-    ]
+        gates.append(
+            replace(
+                gate,
+                tower_class_weights=tower.tower_class_weights,
+                hub_class_weights=hub.hub_class_weights,
+                has_provisional_weights=is_provisional,
+                has_confirmed_weights=tower.has_confirmed_weights,
+                weight_row_count=max(gate.weight_row_count, tower.weight_row_count),
+            )
+        )
     return mark_resampled_types(gates, rows)
 
 
@@ -75,7 +91,8 @@ def inherit_class_weights(pair: ModelPair, released_gates: Sequence[Gate], outco
         weights = {name: getattr(released, name) for name in ("tower_class_weights", "hub_class_weights")}
         if max(map(len, weights.values())) == class_counts.get(released.decision_type):
             gate = gates[released.decision_type]
-            if gate.has_provisional_weights and not (gate.tower_class_weights or gate.hub_class_weights):
+            is_measured = gate.weight_row_count or gate.tower_class_weights or gate.hub_class_weights
+            if gate.has_provisional_weights and not is_measured:
                 (gates[gate.decision_type],) = _measure_gates(
                     pair, [replace(gate, **weights)], outcomes, MIN_FLEET_SLOPE
                 )

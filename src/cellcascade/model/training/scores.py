@@ -11,7 +11,14 @@ import msgspec
 import numpy as np
 
 from cellcascade.model.spec import MAX_CLASS_COUNT, DecisionType, Floats, LabelledRows
-from cellcascade.model.training.action_costs import MAX_SUM, Actions, Sum, UnsignedSum, build_cost_matrix
+from cellcascade.model.training.action_costs import (
+    MAX_SUM,
+    Actions,
+    Sum,
+    UnsignedSum,
+    build_cost_matrix,
+    get_action_costs,
+)
 
 MAX_COUNT = 2**53
 MAX_LOSS_SUM = 1e18
@@ -66,7 +73,7 @@ def score_answers(rows: LabelledRows, losses: Floats, actions: Actions) -> Score
                 tuple(np.bincount(rows.labels[selection], minlength=len(matrix)).tolist())
                 for selection in (mask, mask & (actions.indices == rows.labels))
             )
-            costs = matrix[rows.labels[mask], actions.indices[mask]]
+            costs = get_action_costs(matrix, rows.labels[mask], actions.indices[mask])
             sums = CostSums(zlib.crc32(matrix.tobytes()), len(costs), float(costs.sum()), float(costs @ costs))
             loss_sum = abs(float(losses[mask].sum()))
             scores.append(HeadScore(gate.decision_type, loss_sum, label_counts, correct_counts, sums))

@@ -1,0 +1,168 @@
+"""Clients get the actions of the user's model: no step of `publish` or of learning makes them worse."""
+
+import dataclasses
+import itertools
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from cellcascade.config.learning import LearningSettings
+from cellcascade.lab.bench.quality.fleet import LearningFleet
+from cellcascade.model.format.files import read_model_pair, write_model_pair
+from cellcascade.model.format.rows import select_rows
+from cellcascade.model.publication import calibrate_pair, prepare_model_pair
+from cellcascade.model.schema import OutputSpec, create_implicit_schema
+from cellcascade.model.serving import gate as gate_module
+from cellcascade.model.serving.gate import ConfidenceGate
+from cellcascade.model.spec import DecisionType, Gate, Head, LabelledRows
+from cellcascade.model.training.action_costs import compare_costs, find_regression
+from cellcascade.model.training.distillation import attach_fallback_models
+from cellcascade.model.training.evaluation import PairAnswers
+from cellcascade.model.training.scores import summarize_scores
+from tests.model.onnx.test_combination import load_onto
+from tests.model.onnx_files import write_graph
+from tests.model.rare_class import declare_costs, draw_rare_rows, import_classifier, write_classifier
+from tests.model.synthetic import draw_rows, get_trained_pair
+
+SETTINGS, COSTS = LearningSettings(), [[0, 1], [8, 0]]
+NEIGHBOUR_COSTS = [[0, 1, 1.2], [5, 0, 0.1], [5, 0.1, 0]]
+MASKED_OUTPUTS = {
+    "logits": "handoff = Where(is_available, scores, lowest)",
+    "softmax": "logits = Where(is_available, scores, lowest) handoff = Softmax(logits)",
+    "product": "all = Softmax(scores) kept = Mul(all, flags) total = ReduceSum(kept, one) handoff = Div(kept, total)",
+}
+
+
+def import_graph(directory, text, costs=None):
+    sources = write_graph(directory, text)
+    pair = prepare_model_pair(*read_model_pair(sources, sources), SETTINGS)
+    return declare_costs(pair, costs) if costs else pair
+
+
+def draw_handoff_rows(row_count, seed):
+    """A tenth are handoffs. Only the first two features predict them."""
+    generator = np.random.default_rng(seed)
+    features = generator.standard_normal((row_count, 4), np.float32)
+    labels = features[:, :2].sum(axis=1) - 2.85 > generator.logistic(size=row_count)
+    return LabelledRows(np.zeros(row_count, np.uint8), features, labels.astype(np.uint8))
+
+
+def import_overconfident_pair(directory):
+    """Its mean probability is right. Only its adapter learns, as with trees."""
+    text = """(float[N, 4] x) => (float[N, 1] handoff) <float[4] w = {1.5, 1.5, 1.2, -1.2}, float b = {-4.2},
+        int64[1] one = {1}> { terms = Mul(x, w) total = ReduceSum(terms, one) handoff = Add(total, b) }"""
+    return import_graph(directory, text, COSTS)
+
+
+def measure_cost(pair, rows):
+    return np.array(COSTS)[rows.labels, PairAnswers(pair, rows).choose_actions().indices].mean()
+
+
+def test_calibration_of_an_overconfident_model_finds_no_weights_and_raises_no_cost(tmp_path):
+    pair, rows = import_overconfident_pair(tmp_path), draw_handoff_rows(8000, seed=0)
+    calibrated = calibrate_pair(pair, rows, SETTINGS)
+    assert calibrated.gates[0].tower_class_weights == () and measure_cost(calibrated, rows) <= measure_cost(pair, rows)
+
+
+def test_learning_finds_no_weights_in_an_overconfident_model_and_raises_no_cost(tmp_path):
+    fleet, seeds = LearningFleet(pair := import_overconfident_pair(tmp_path)), itertools.count(1)
+    for _ in range(4):
+        learned = fleet.run_period([draw_handoff_rows(256, next(seeds)) for _ in range(24)])
+    rows = draw_handoff_rows(20000, seed=0)
+    assert learned.gates[0].tower_class_weights == () and measure_cost(learned, rows) < 1.02 * measure_cost(pair, rows)
+
+
+def test_stored_temperature_that_raises_the_cost_is_replaced(tmp_path):
+    pair, rows = import_overconfident_pair(tmp_path), draw_handoff_rows(8000, seed=0)
+    stored = replace(pair.gates[0], tower_temperature=2.5, hub_temperature=2.5, tower_class_weights=(0.8, 2.4))
+    calibrated = calibrate_pair(dataclasses.replace(pair, gates=(stored,)), rows, SETTINGS)
+    assert measure_cost(calibrated, rows) <= measure_cost(pair, rows)
+
+
+def import_masking_pair(directory, form):
+    """The features are a level for each class, and then whether each class is available."""
+    text = f"""(float[N, 6] x) => (float[N, 3] handoff) <int64[3] levels = {{0, 1, 2}}, int64[2] others = {{4, 5}},
+        float half = {{0.5}}, float lowest = {{-1e9}}, int64[1] one = {{1}}, int64[4] pads = {{0, 1, 0, 0}},
+        float unit = {{1}}> {{
+        scores = Gather<axis = 1>(x, levels) values = Gather<axis = 1>(x, others) padded = Pad(values, pads, unit)
+        is_available = Greater(padded, half) flags = Cast<to = 1>(is_available) {MASKED_OUTPUTS[form]} }}"""
+    return import_graph(directory, text, NEIGHBOUR_COSTS)
+
+
+def draw_masked_rows(row_count, seed, available_share=0.7):
+    generator = np.random.default_rng(seed)
+    flags = generator.random((row_count, 3)) < [1, available_share, available_share]
+    levels = generator.standard_normal((row_count, 3))
+    labels = np.where(flags, levels + generator.gumbel(size=levels.shape), -np.inf).argmax(axis=1)
+    return LabelledRows(np.zeros(row_count, np.uint8), np.float32(np.hstack([levels, flags])), labels.astype(np.uint8))
+
+
+@pytest.mark.parametrize("form", MASKED_OUTPUTS)
+def test_masked_class_is_never_the_action(tmp_path, form):
+    rows = draw_masked_rows(2000, seed=0)
+    pair = calibrate_pair(import_masking_pair(tmp_path, form), rows, SETTINGS)
+    answers, gate = PairAnswers(pair, rows), ConfidenceGate(pair.tower.spec.heads, pair.gates, pair.schema)
+    logits = np.where(rows.features[:, 3:], rows.features[:, :3], -np.inf)
+    served = [answer[2] for answer in gate.answer_rows(logits, rows.decision_types.tolist(), rows.features)]
+    for actions in (served, *(answers.choose_actions(name).indices for name in answers.probabilities)):
+        assert rows.features[np.arange(len(rows)), 3 + np.array(actions)].all()
+    assert pair.gates[0].has_masked_classes and not pair.gates[0].fallback
+
+
+def test_blend_keeps_the_mask_of_either_model():
+    gate = ConfidenceGate([Head(DecisionType.HANDOFF, 3)], [Gate(DecisionType.HANDOFF, 0.1, 1, 1, hub_weight=0.5)])
+    masked, unmasked = [0.5, 0.5, 0.0], [0.01, 0.01, 0.98]
+    assert gate.blend_row(masked, unmasked, 0) == gate.blend_row(unmasked, masked, 0) == [0.5, 0.5, 0]
+
+
+def test_mask_in_the_last_rows_prevents_a_fallback_model_for_good(tmp_path):
+    rows = draw_masked_rows(6000, seed=0, available_share=1)
+    rows.features[-20:, 4] = 0
+    pair = attach_fallback_models(import_masking_pair(tmp_path, "logits"), rows)
+    assert not attach_fallback_models(pair, select_rows(rows, slice(5000))).gates[0].fallback
+
+
+def test_outlying_value_is_no_mask():
+    pair, rows = get_trained_pair(), draw_rows(1000)
+    rows.features[:4, 0] = 1e8
+    pair = dataclasses.replace(pair, gates=tuple(replace(gate, fallback=b"") for gate in pair.gates))
+    assert not any(gate.has_masked_classes for gate in attach_fallback_models(pair, rows).gates)
+
+
+def test_costs_of_many_classes_are_not_multiplied_in_python(monkeypatch):
+    costs = np.abs(np.subtract.outer(range(128), range(128))).astype(float)
+    output = OutputSpec("handoff", tuple(map(str, range(128))), tuple(map(tuple, costs.tolist())))
+    schema = replace(create_implicit_schema(1, {"handoff": 128}), outputs=(output,))
+    gate = ConfidenceGate([Head(DecisionType.HANDOFF, 128)], [Gate(DecisionType.HANDOFF, 0.1, 1, 1)], schema)
+    probabilities = np.random.default_rng(0).dirichlet(np.ones(128), 20)
+    monkeypatch.setattr(gate_module, "mul", None)
+    assert np.array_equal(gate.choose_actions(probabilities, np.zeros(20, np.uint8)), (probabilities @ costs).argmin(1))
+
+
+def test_failed_rows_are_never_scored_as_right(tmp_path):
+    text = """(float[N, 1] x) => (float[N, 2] handoff) <float[2] w = {1, -1}> { y = %s(x) handoff = Mul(y, w) }"""
+    rows = LabelledRows(np.zeros(400, np.uint8), np.float32([[4], [-4]] * 200), np.zeros(400, np.uint8))
+    failing, total = (PairAnswers(import_graph(tmp_path, text % name, COSTS), rows) for name in ("Sqrt", "Abs"))
+    assert summarize_scores(failing.compute_scores("cascade")).accuracy == 0.5
+    assert find_regression(compare_costs(rows, failing.choose_actions(), total.choose_actions()))
+
+
+def test_kept_tower_model_keeps_its_weights_and_temperature_on_few_rows(tmp_path):
+    released = import_classifier("balanced")
+    released = dataclasses.replace(released, gates=(replace(released.gates[0], tower_temperature=1.5),))
+    loaded = load_onto(released, hub=[write_classifier(tmp_path / "hub.onnx", None)])
+    (gate,) = calibrate_pair(loaded.pair, draw_rare_rows(400, seed=3), SETTINGS, loaded.list_kept_gates()).gates
+    assert (gate.tower_class_weights, gate.tower_temperature) == (released.gates[0].tower_class_weights, 1.5)
+
+
+def test_few_rare_rows_do_not_show_that_a_model_has_no_weights():
+    pair = import_classifier(None, None)
+    gates = [calibrate_pair(pair, draw_rare_rows(row_count), SETTINGS).gates[0] for row_count in (400, 4000)]
+    assert [gate.has_provisional_weights for gate in gates] == [True, False]
+
+
+def test_trained_hub_file_does_not_revert_the_released_costs(tmp_path):
+    trained, released = (declare_costs(import_classifier(None), [[0, 1], [cost, 0]]) for cost in (2, 9))
+    _, hub_path = write_model_pair(trained, tmp_path, "safetensors")
+    assert load_onto(released, hub=[str(hub_path)]).pair.schema == released.schema

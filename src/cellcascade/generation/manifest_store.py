@@ -9,13 +9,15 @@ import msgspec
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.manifest import Manifest, Signed
-from cellcascade.generation.messages import READ_MANIFESTS, ManifestRequest
+from cellcascade.generation.messages import READ_MANIFESTS, ManifestList, ManifestRequest
 from cellcascade.generation.signing import decode_signed
 from cellcascade.link.identity.keyring import Keyring
-from cellcascade.link.rpc import Transport
+from cellcascade.link.rpc import Method, Transport
 from cellcascade.storage.disk import Disk
 
 MANIFESTS_PER_REQUEST = 8
+MAX_RESPONSE_BYTES = 32 << 10
+"""A response exceeds this by less than one manifest, and so fits the smallest message of every link."""
 
 
 class ManifestStore(ManifestChain):
@@ -81,17 +83,25 @@ class ManifestStore(ManifestChain):
             return False
         return True
 
-    async def fetch_manifests(self, transport: Transport, peer_id: str, numbers: Iterable[int]) -> None:
+    async def fetch_manifests(
+        self,
+        transport: Transport,
+        peer_id: str,
+        numbers: Iterable[int],
+        method: Method[ManifestRequest, ManifestList] = READ_MANIFESTS,
+    ) -> None:
         """Save those of `numbers` that the chain lacks and `peer_id` holds; raise CallError or InputError."""
         missing = sorted(set(numbers) - self.manifests.keys())
         while missing:
             count = 1
             while count < min(len(missing), MANIFESTS_PER_REQUEST) and missing[count] == missing[0] + count:
                 count += 1
-            response = await transport.call_method(peer_id, READ_MANIFESTS, ManifestRequest(missing[0], count))
-            for signed in response.manifests:
-                await self.save_manifest(signed)
-            del missing[:count]
+            request = ManifestRequest(missing[0], count, MAX_RESPONSE_BYTES)
+            response = await transport.call_method(peer_id, method, request)
+            received = [(await self.save_manifest(signed)).number for signed in response.manifests]
+            is_truncated = sum(len(signed.body) for signed in response.manifests) >= MAX_RESPONSE_BYTES
+            last_number = max(missing[0], *received) if is_truncated else missing[count - 1]
+            missing = [number for number in missing if number > last_number]
 
     async def prune_manifests(self, is_retained: Callable[[int], bool]) -> None:
         """Delete each manifest for whose number `is_retained` returns False, after a retry of the unreadable ones."""

@@ -164,6 +164,8 @@ class MachineStatus(msgspec.Struct, frozen=True, kw_only=True):
 class ManifestRequest(msgspec.Struct, frozen=True):
     first: Annotated[int, msgspec.Meta(ge=1)]
     count: Annotated[int, msgspec.Meta(ge=1, le=64)]
+    max_bytes: int | None = None
+    """The response ends with the manifest that reaches this size. Release 0.5.0 returns all."""
 
 
 class ManifestList(msgspec.Struct, frozen=True):
@@ -204,6 +206,8 @@ RECORD_ACTIVATION = Method("activation.record.v1", Activation, list[str], (Role.
 FORWARD_ACTIVATIONS = Method("activation.forward.v1", list[tuple[str, Activation]], bool, (Role.HUB,))
 POLL_MACHINE = Method("machine.poll.v1", MachinePoll, MachineStatus, (Role.HUB,))
 READ_MANIFESTS = Method("manifest.read.v1", ManifestRequest, ManifestList, tuple(Role))
+READ_MANIFEST_HISTORY = dataclasses.replace(READ_MANIFESTS, priority=Priority.SYNC)
+"""READ_MANIFESTS for a download, so that it delays no poll or report."""
 READ_BLOB = Method("blob.read.v1", BlobRequest, BlobChunk, tuple(Role), Priority.SYNC)
 RELAY_CHUNK = Method("chunk.relay.v1", BlobRequest, BlobChunk, (Role.HUB,), Priority.SYNC)
 """Asks a LAN peer for a chunk, which it fetches from the core if no machine of the hub holds it."""

@@ -194,7 +194,12 @@ def add_manifest_handler(router: Router, get_signed_manifest: Callable[[int], Si
     """Serve READ_MANIFESTS. `get_signed_manifest` must return committed generations only."""
 
     async def read_manifests(peer: Peer, request: ManifestRequest) -> ManifestList:
-        numbers = range(request.first, request.first + request.count)
-        return ManifestList([signed for number in numbers if (signed := get_signed_manifest(number))])
+        manifests, size_bytes = [], 0
+        for signed in filter(None, map(get_signed_manifest, range(request.first, request.first + request.count))):
+            manifests.append(signed)
+            size_bytes += len(signed.body)
+            if request.max_bytes is not None and size_bytes >= request.max_bytes:
+                break
+        return ManifestList(manifests)
 
     router.add_handler(READ_MANIFESTS, read_manifests)

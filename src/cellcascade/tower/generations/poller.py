@@ -218,10 +218,7 @@ class HubPoller:
 
     async def _adopt_release(self, machine_id: str, signed: Signed) -> None:
         release = verify_record(signed, Release, self._keyring)
-        # The manifests since the newest one held name the patches that lead from the stored models to the release.
-        newest_held = max(self._store.manifests, default=release.released)
-        first = max(newest_held, release.released - self._context.fleet.distribution.retained_patch_count) + 1
-        numbers = [*range(first, release.released), *list_release_generations(release)]
+        numbers = list_release_generations(release)
         numbers += filter(None, [release.get_tower_shadow(self._context.node_id)])
         await self._store.fetch_manifests(self._transport, machine_id, numbers)
         if (target := release.get_target(self._context.node_id)) not in self._store.manifests:

@@ -37,6 +37,8 @@ class TowerGenerationState:
         self._stored_activation = 0
         """The generation that the tower ran before its restart, according to its watermark or its data disk."""
         self._is_resume_pending = False
+        self._history_end = 0
+        """Up to this generation, the tower has read the manifests that its hub keeps."""
         self._targets: list[int] = []
         """The generations that releases assigned to this tower, ascending. The hub may lag behind the newest."""
         self._activations: deque[int] = deque(maxlen=2)
@@ -119,14 +121,28 @@ class TowerGenerationState:
         if self.release is None or release.sequence > self.release.sequence:
             self.release = release
             self._shadow = release.get_tower_shadow(self._tower_id) or (self._shadow if release.staged else 0)
-            target = release.get_target(self._tower_id)
-            oldest = min(target, self._chain.find_newest_rollback())
-            targets = sorted(
-                number for number in {*self._targets, release.released, target} if max(oldest, 1) <= number <= target
-            )
-            self._targets = targets[-MAX_PENDING_TARGETS:]
-            if self._attempts and self._attempts[-1] in targets[:-MAX_PENDING_TARGETS]:
-                self._targets.insert(0, self._attempts[-1])
+            self._history_end = self._history_end or self._stored_activation or min(self._chain.manifests, default=0)
+            self.handle_history(0)
+
+    def list_unread_history(self, max_count: int) -> range:
+        """Return the generations before the released one, whose manifests may name patches and missed rollbacks."""
+        return range(max(self._history_end, self._get_released() - max_count) + 1, self._get_released())
+
+    def handle_history(self, end_number: int) -> None:
+        """Record that the manifests up to `end_number` are read, and drop the targets that were rolled back."""
+        release = self.release
+        assert release
+        self._history_end = max(self._history_end, end_number)
+        while self._history_end + 1 in self._chain.manifests:
+            self._history_end += 1
+        target = release.get_target(self._tower_id)
+        oldest = min(target, self._chain.find_newest_rollback())
+        targets = sorted(
+            number for number in {*self._targets, release.released, target} if max(oldest, 1) <= number <= target
+        )
+        self._targets = targets[-MAX_PENDING_TARGETS:]
+        if self._attempts and self._attempts[-1] in targets[:-MAX_PENDING_TARGETS]:
+            self._targets.insert(0, self._attempts[-1])
 
     def handle_parent_status(self, status: HubStatus | None) -> None:
         self._available, self._ready = (status.available, status.ready) if status else ((), ())
@@ -175,6 +191,9 @@ class TowerGenerationState:
             if number in self._attempts:
                 self._attempts.remove(number)
             self._attempts.append(number)
+
+    def is_held(self, number: int) -> bool:
+        return number in self._held
 
     def handle_held_models(self, numbers: set[int]) -> None:
         self._held = numbers
@@ -267,7 +286,10 @@ class TowerGenerationState:
             return None
         if (interim := self.find_interim_generation()) in self._downloaded:
             return interim
-        return max(filter(self.is_target, self._downloaded.intersection(self._ready)), default=self._find_fallback())
+        # An unread manifest may be a rollback of the earlier targets.
+        lowest = self._get_released() if self._history_end < self._get_released() else 0
+        ready = (number for number in self._downloaded.intersection(self._ready) if number >= lowest)
+        return max(filter(self.is_target, ready), default=self._find_fallback())
 
     def select_download(self) -> int | None:
         """Return the unfinished target, else the newest target that the hub serves, else a generation to prefetch.

@@ -16,6 +16,7 @@ from cellcascade.background.jobs import run_job
 from cellcascade.errors import InputError
 from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.manifest import Manifest, ModelRef, Signed
+from cellcascade.generation.messages import READ_MANIFEST_HISTORY
 from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs
 from cellcascade.generation.model_store import copy_model, list_model_blobs, read_model, save_model
 from cellcascade.generation.signing import decode_signed
@@ -243,6 +244,8 @@ class TowerGenerationSync:
 
         async def fetch_model() -> None:
             await self._find_held_models()
+            if not self._state.is_held(manifest.number):  # A rollback does not wait for the history.
+                await self._read_history(sorted(machine_ids, key=parent.unreachable_ids.__contains__))
             await self._collect_garbage(unfinished=manifest)
             await self._collections.wait_until_empty()  # An earlier collection would delete the new files.
             history = [entry.tower for entry in self._store.manifests.values()]
@@ -258,6 +261,21 @@ class TowerGenerationSync:
             if is_disk_full and self._state.is_target(manifest.number):
                 await self._evict_inactive_models()
             raise
+
+    async def _read_history(self, machine_ids: list[str]) -> None:
+        """Read the missed manifests from the first machine that answers. Without them, a snapshot still arrives."""
+        if not (numbers := self._state.list_unread_history(self._context.fleet.distribution.retained_patch_count)):
+            return
+        for machine_id in machine_ids:
+            try:
+                await self._store.fetch_manifests(self._transport, machine_id, numbers, READ_MANIFEST_HISTORY)
+            except SYNC_ERRORS as error:
+                self._failures.record_failure(error)
+                continue
+            self._state.handle_history(numbers[-1])
+            await self._find_held_models()
+            self._handle_change(False)
+            return
 
     async def _evict_inactive_models(self) -> None:
         """This also deletes the base of the download's patches, without which a snapshot may fit."""

@@ -39,7 +39,7 @@ _MAX_ACCEPT_COUNT = 32
 _RELEASE_INTERVAL_S = 0.001
 _get_last_active_ns = attrgetter("last_active_ns")
 
-Handler = Callable[[Request], Response | Awaitable[Response] | None]
+Handler = Callable[[Request], Response | Awaitable[Response | None] | None]
 """A handler that returns None sends the response itself."""
 
 
@@ -206,12 +206,13 @@ class HttpEndpoints:
             self._tasks.add(task := asyncio.create_task(self._await_response(request, response)))
             task.add_done_callback(self._tasks.discard)
 
-    async def _await_response(self, request: Request, pending: Awaitable[Response]) -> None:
+    async def _await_response(self, request: Request, pending: Awaitable[Response | None]) -> None:
         try:
             response = await pending
         except Exception as error:
             response = build_error_response(self._context, error)
-        request.send_response(response)
+        if response is not None:
+            request.send_response(response)
 
     async def _export_metrics(self, request: Request) -> Response:
         samples = list_node_samples(self._context)

@@ -19,6 +19,7 @@ import tritonclient.http as triton
 from hypothesis import given
 from hypothesis import strategies as st
 
+from cellcascade.background.jobs import run_to_completion
 from cellcascade.errors import InputError
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.model.format.rows import check_rows
@@ -261,5 +262,5 @@ def test_binary_request_is_rejected_or_decoded_exactly(shape, size_bytes, payloa
     header = json.dumps(build_body(shape=shape, data=None, parameters={"binary_data_size": size_bytes})).encode()
     headers = {"Inference-Header-Content-Length": str(len(header) + length_error)}
     with contextlib.suppress(InputError):
-        features = decode_request(headers, header + payload)[1]["features"]
+        features = run_to_completion(decode_request(headers, header + payload))[1]["features"]
         assert (list(features.shape), features.tobytes()) == (shape, payload[length_error:])

@@ -17,7 +17,7 @@ import psutil
 import pytest
 
 from cellcascade.telemetry import http_connection
-from cellcascade.tower.api import inference_api, peer_access
+from cellcascade.tower.api import inference_api, inference_tensors, peer_access
 from tests.cascade import draw_features
 
 
@@ -220,3 +220,17 @@ async def test_pipelined_request_does_not_hide_the_age_of_its_predecessor(tower,
             head = f"POST /v2/models/handoff/infer HTTP/1.1\r\nHost: tower\r\nContent-Length: {len(body)}\r\n\r\n"
             writer.write((head + body).encode())
         assert b"local_fallback" in await reader.readuntil(b"fallback_reason")
+
+
+async def test_request_whose_decoding_pauses_gets_its_decisions(post_rows, monkeypatch):
+    monkeypatch.setattr(inference_tensors, "_MAX_STEP_S", -1)
+    status, outputs = await post_rows(draw_features(200))
+    assert (status, len(outputs["action"])) == (200, 200)
+    assert (await post_rows(draw_features(200)[:, :7]))[0] == 400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HTTP clients on other machines have no credentials")
+def test_unauthenticated_peer_on_another_machine_may_not_post_outcomes(tmp_path, monkeypatch):
+    monkeypatch.setattr(peer_access, "_find_user_id", lambda peer, local: None)
+    monkeypatch.setattr(peer_access, "_is_local_address", lambda peer: False)
+    assert not peer_access.is_peer_permitted(("192.0.2.2", 50000), ("192.0.2.1", 8000), tmp_path)

@@ -1,7 +1,7 @@
 """The Open Inference Protocol (KServe V2) endpoints. A decision type is a model, and the generation its version."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Generator, Sequence
 from http import HTTPStatus
 from typing import Any
 from weakref import WeakSet
@@ -16,7 +16,7 @@ from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.model.spec import DecisionType, Floats
 from cellcascade.node.context import NodeContext
 from cellcascade.protocol.client import DELIVERY_MARGIN_NS, DecisionFlag, ErrorCode, FallbackReason, Source
-from cellcascade.protocol.labelling import unpack_record
+from cellcascade.protocol.labelling import ResultT, unpack_record
 from cellcascade.telemetry.endpoints import Handler, Route, build_error_response
 from cellcascade.telemetry.http_connection import HttpConnection, HttpError, Request, Response, build_json_response
 from cellcascade.tower.api.calls import Call
@@ -86,13 +86,25 @@ class InferenceApi:
     def _get_model_configuration(self, request: Request) -> Response:
         return build_json_response(describe_configuration(*self._find_model(request)))
 
-    def _request_decisions(self, request: Request) -> Response | None:
+    def _request_decisions(self, request: Request) -> Response | Awaitable[None] | None:
         calls, is_limited = self._service.calls, request.head.is_keep_alive and not request.is_pipelined
         if is_limited and not calls.admission.admit_request(request.complete_ns):
             return _REFUSAL
-        body = self._get_body(request, ErrorCode.WRONG_FEATURE_COUNT)
+        for _ in (steps := self._start_call(request)):
+            return _run_steps(steps)
+        return None
+
+    def _start_call(self, request: Request) -> Generator[None, None, None]:
+        calls, body = self._service.calls, self._get_body(request, ErrorCode.WRONG_FEATURE_COUNT)
         model, decision_type = self._find_model(request)
-        header, features = self._decode_rows(request, body, model)
+        try:
+            header, inputs = yield from decode_request(request.head.headers, body)
+        except InputError:
+            self._service.count_errors(ErrorCode.WRONG_FEATURE_COUNT)
+            raise
+        if model is not self._service.active:
+            model, decision_type = self._find_model(request)
+        features = self._assemble_rows(header, inputs, model)
 
         def encode_decisions(local_records: list[bytes], records: list[bytes]) -> bytes:
             tensors = self._list_outputs(local_records, records, model.class_names[decision_type])
@@ -110,18 +122,16 @@ class InferenceApi:
         # The time of a slow upload, or behind the client's own requests, says nothing of the tower's load.
         queued_ns = None if request.is_pipelined else request.complete_ns - DELIVERY_MARGIN_NS
         calls.start_call([decision_type] * len(features), features, issued_ns, send_decisions, queued_ns)
-        return None
 
-    def _decode_rows(self, request: Request, body: bytes, model: ServedModel) -> tuple[InferenceRequest, Floats]:
+    def _assemble_rows(self, header: InferenceRequest, inputs: dict[str, NDArray[Any]], model: ServedModel) -> Floats:
         row_count, schema = 1, model.schema
         try:
-            header, inputs = decode_request(request.head.headers, body)
             rows = inputs.get(IMPLICIT_INPUT_NAME) if len(inputs) == 1 else None
             if rows is not None and rows.shape[1:] == model.flat_shape and rows.dtype == DTYPES["FP32"]:
-                return header, rows
+                return rows
             _name_inputs(header, inputs, schema)
             row_count = count_rows(inputs)
-            return header, ClientSchema(ignore_unknown=header.ignore_unknown).assemble_rows(schema, inputs)
+            return ClientSchema(ignore_unknown=header.ignore_unknown).assemble_rows(schema, inputs)
         except InputError:
             self._service.count_errors(ErrorCode.WRONG_FEATURE_COUNT, row_count)
             raise
@@ -129,9 +139,10 @@ class InferenceApi:
     async def _add_outcomes(self, request: Request) -> Response:
         body = self._get_body(request, ErrorCode.INVALID_OUTCOME)
         await self._check_outcome_access(request)
-        model, decision_type = self._find_model(request)
+        self._find_model(request)
         try:
-            header, inputs = decode_request(request.head.headers, body)
+            header, inputs = await _run_steps(decode_request(request.head.headers, body))
+            model, decision_type = self._find_model(request)
             _name_inputs(header, inputs, model.schema)
             if "labels" not in inputs:
                 raise InputError("input 'labels' is missing")
@@ -233,6 +244,17 @@ class InferenceApi:
             return model, DECISION_TYPES[name]
         self._service.count_errors(ErrorCode.UNKNOWN_DECISION_TYPE, request.head.method == "POST")
         raise HttpError(HTTPStatus.NOT_FOUND, message)
+
+
+async def _run_steps(steps: Generator[None, None, ResultT]) -> ResultT:
+    """Run each of `steps` in another iteration of the event loop."""
+    while True:
+        try:
+            next(steps)
+        except StopIteration as stop:
+            result: ResultT = stop.value
+            return result
+        await asyncio.sleep(0)
 
 
 def _name_inputs(header: InferenceRequest, inputs: dict[str, NDArray[Any]], schema: Schema) -> None:

@@ -3,8 +3,9 @@
 import math
 import re
 import struct
+import time
 from array import array
-from collections.abc import Mapping, Sequence
+from collections.abc import Generator, Iterator, Mapping, Sequence
 from functools import cache, lru_cache
 from typing import Annotated, Any
 
@@ -24,6 +25,9 @@ _MAX_JSON_CONTAINER_COUNT = 8 * MAX_ROW_COUNT
 _MAX_JSON_VALUE_COUNT = 2 * MAX_ELEMENT_COUNT
 _MAX_CACHED_HEADER_BYTES = 4096
 _MAX_UNCHECKED_BYTES = 1024
+_SLICE_BYTES, _MAX_STEP_S = 16 << 10, 0.003
+"""Some numbers, such as 1e23, take ten times as long as others. A slice of them takes 2 ms."""
+_NUMBER_CHARACTERS = b"0123456789+-.eE \t\r\n"
 _HUGE_EXPONENT = re.compile(rb"e\+?0*[1-9]\d\d+")
 _HUGE_NUMBER = re.compile(rb"(?<![\d.])[1-9][\d.]*" + _HUGE_EXPONENT.pattern)
 HEADER_LENGTH_NAME = "Inference-Header-Content-Length"
@@ -104,8 +108,13 @@ _ALL_OUTPUTS = [RequestedOutput(name) for name in _OUTPUT_DATATYPES]
 _REQUEST_DECODER = msgspec.json.Decoder(InferenceRequest)
 
 
-def decode_request(headers: Mapping[str, str], body: bytes) -> tuple[InferenceRequest, dict[str, NDArray[Any]]]:
-    """Return the request object and its tensors by name. Only `labels` may have strings, as an object array."""
+def decode_request(
+    headers: Mapping[str, str], body: bytes
+) -> Generator[None, None, tuple[InferenceRequest, dict[str, NDArray[Any]]]]:
+    """Return the request object and its tensors by name. Only `labels` may have strings, as an object array.
+
+    Yield after each _MAX_STEP_S of work. Most requests take less.
+    """
     offset, length_text = len(body), headers.get(HEADER_LENGTH_NAME)
     if length_text is not None and (
         not length_text.isdecimal() or len(length_text) > 9 or (offset := int(length_text)) > len(body)
@@ -113,12 +122,20 @@ def decode_request(headers: Mapping[str, str], body: bytes) -> tuple[InferenceRe
         raise InputError(f"{HEADER_LENGTH_NAME} must be a number up to the body size ({len(body)})")
     is_repeatable = len(body) > offset < _MAX_CACHED_HEADER_BYTES  # The values follow the JSON object.
     header = (_decode_cached_header if is_repeatable else _decode_header)(body[:offset])
-    arrays = {}
+    arrays, pause_s = {}, time.monotonic() + _MAX_STEP_S
     for tensor in header.inputs:
         if tensor.name in arrays:
             raise InputError(f"input {tensor.name!r} is repeated")
         size_bytes = tensor.parameters.binary_data_size if tensor.parameters else None
-        arrays[tensor.name] = _decode_tensor(tensor, None if size_bytes is None else body[offset : offset + size_bytes])
+        binary_data, parts = None if size_bytes is None else body[offset : offset + size_bytes], []
+        for part in (tensor,) if len(tensor.data) <= _SLICE_BYTES else _slice_tensor(tensor):
+            if time.monotonic() > pause_s:
+                yield
+                pause_s = time.monotonic() + _MAX_STEP_S
+            parts.append(_decode_tensor(part, binary_data))
+        if part is not tensor and sum(map(len, parts)) != math.prod(tensor.shape):
+            raise _build_data_error(tensor)
+        arrays[tensor.name] = parts[0] if part is tensor else np.concatenate(parts).reshape(tensor.shape)
         offset += size_bytes or 0
     if offset != len(body):
         raise InputError(f"the body has {len(body)} bytes; the JSON object and binary_data_size add up to {offset}")
@@ -167,6 +184,25 @@ def _check_sizes(tensors: list[InputTensor]) -> None:
             )
 
 
+def _slice_tensor(tensor: InputTensor) -> Iterator[InputTensor]:
+    """Yield flat tensors with consecutive parts of the JSON data, or `tensor` unless it is an array of floats."""
+    if not tensor.datatype.startswith("FP") or memoryview(tensor.data)[:1] != b"[":
+        yield tensor
+        return
+    text, start = bytes(tensor.data)[1:-1] + b",", 0
+    if b"[" in text:
+        punctuation = b""
+        for size in reversed(tensor.shape):
+            punctuation = b"[%b]" % b",".join([punctuation] * size)
+        if text.translate(None, _NUMBER_CHARACTERS) != punctuation[1:-1] + b",":
+            raise _build_data_error(tensor)
+        text = text.translate(None, b"[]")
+    while start < len(text):
+        part = text[start : text.index(b",", min(start + _SLICE_BYTES, len(text) - 1))]
+        yield msgspec.structs.replace(tensor, shape=(-1,), data=msgspec.Raw(b"[%b]" % part))
+        start += len(part) + 1
+
+
 def _decode_tensor(tensor: InputTensor, binary_data: bytes | None) -> NDArray[Any]:
     if tensor.datatype not in DTYPES and (tensor.name, tensor.datatype) != ("labels", "BYTES"):
         raise InputError(f"input {tensor.name!r} has datatype {tensor.datatype!r}; expected one of {', '.join(DTYPES)}")
@@ -180,7 +216,11 @@ def _decode_tensor(tensor: InputTensor, binary_data: bytes | None) -> NDArray[An
         raise InputError(f"invalid data in input {tensor.name!r}: {error}") from error
     except (ValueError, TypeError):  # Rows of unequal length, or a size that does not fit the shape.
         pass
-    raise InputError(
+    raise _build_data_error(tensor)
+
+
+def _build_data_error(tensor: InputTensor) -> InputError:
+    return InputError(
         f"the data of input {tensor.name!r} is not a {tensor.datatype} tensor of shape {list(tensor.shape)}"
     )
 

@@ -186,10 +186,10 @@ def _check_sizes(tensors: list[InputTensor]) -> None:
 
 def _slice_tensor(tensor: InputTensor) -> Iterator[InputTensor]:
     """Yield flat tensors with consecutive parts of the JSON data, or `tensor` unless it is an array of floats."""
-    if not tensor.datatype.startswith("FP") or memoryview(tensor.data)[:1] != b"[":
+    if not (tensor.datatype.startswith("FP") and (text := bytes(tensor.data)).startswith(b"[")):
         yield tensor
         return
-    text, start = bytes(tensor.data)[1:-1] + b",", 0
+    text, start = text[1:-1] + b",", 0
     if b"[" in text:
         punctuation = b""
         for size in reversed(tensor.shape):

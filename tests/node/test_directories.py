@@ -1,4 +1,6 @@
+import errno
 import stat
+from pathlib import Path
 
 import pytest
 
@@ -27,3 +29,14 @@ def test_a_restart_deletes_the_temporary_file_of_an_interrupted_write(tmp_path):
     for prefix in ("", TEMPORARY_PREFIX):
         (tmp_path / TEMPORARY_DIRECTORY / f"{prefix}{'a' * 32}").touch()
     assert open_data_directory(tmp_path).list_files(TEMPORARY_DIRECTORY) == []
+
+
+def test_node_starts_with_a_read_only_data_directory(tmp_path, monkeypatch):
+    def change_mode(path, mode, chmod=Path.chmod):
+        if path == tmp_path:
+            raise OSError(errno.EROFS, "injected")
+        chmod(path, mode)
+
+    tmp_path.chmod(0o700)
+    monkeypatch.setattr(Path, "chmod", change_mode)
+    assert open_data_directory(tmp_path).root == tmp_path

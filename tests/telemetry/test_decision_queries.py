@@ -175,3 +175,16 @@ async def test_site_limits_its_queries_and_forgets_abandoned_ones(fleet):
     await asyncio.sleep(40)
     fleet.answers.clear()
     assert [await fleet.fetch_answer()] == fleet.answers
+
+
+@run_in_virtual_time
+async def test_query_continues_after_the_sites_have_been_unreachable(fleet):
+    routers, task = dict(fleet.routers), fleet.fetch_answer()
+    await asyncio.sleep(0.5)
+    fleet.routers.clear()
+    await asyncio.sleep(20)
+    fleet.routers.update(routers)
+    assert await task == fleet.answers[-1]
+    fleet.routers.clear()
+    with pytest.raises(UnreachableError):
+        await asyncio.wait_for(fleet.fetch_answer(), 31)

@@ -1,6 +1,8 @@
 """Fetches and decodes the records of a tower's decision log."""
 
+import asyncio
 import dataclasses
+import itertools
 import math
 import secrets
 from collections.abc import Sequence
@@ -10,6 +12,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from cellcascade.admin.core_client import DEFAULT_TIMEOUT_S, RETRY_INTERVAL_S
 from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.link.rpc import RetryLaterError, Transport, UnreachableError
 from cellcascade.model.client_schema import map_class_names
@@ -62,21 +65,27 @@ class DecisionRecord:
 
 
 async def fetch_answer(transport: Transport, site_ids: Sequence[str], query: DecisionQuery) -> DecisionAnswer:
-    """Try each site in turn, because the tower's hub may reach only one."""
-    errors: dict[str, str] = {}
-    for site_id in site_ids:
+    """Try each site in turn, because the tower's hub may reach only one. Retry while no site is reachable."""
+    loop, errors = asyncio.get_running_loop(), dict[str, Exception]()
+    end_s = loop.time() + DEFAULT_TIMEOUT_S
+    for site_id in itertools.cycle(site_ids):
+        if site_id in errors:
+            if loop.time() > end_s or not all(isinstance(error, UnreachableError) for error in errors.values()):
+                break
+            await asyncio.sleep(RETRY_INTERVAL_S)
         query, data = msgspec.structs.replace(query, id=secrets.randbits(63)), b""
         try:
             while not data:
                 data = await transport.call_method(site_id, QUERY_DECISIONS, query)
+                end_s = loop.time() + DEFAULT_TIMEOUT_S
             answer = msgspec.msgpack.decode(data, type=DecisionAnswer)
         except (RetryLaterError, UnreachableError, *DECODE_ERRORS) as error:
-            errors[site_id] = str(error)
+            errors[site_id] = error
             continue
         if answer.error:
             raise InputError(f"tower {query.tower_id} cannot answer: {answer.error}")
         return answer
-    raise UnreachableError("; ".join(f"{site_id}: {text}" for site_id, text in errors.items()))
+    raise UnreachableError("; ".join(f"{site_id}: {error}" for site_id, error in errors.items()))
 
 
 def decode_records(answer: DecisionAnswer) -> list[DecisionRecord]:

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import stat
 from pathlib import Path
 
 from cellcascade.errors import InputError
@@ -39,6 +40,7 @@ class NodeDirectories:
 
     def open_for_reading(self, context: NodeContext, deployment_id: str) -> None:
         """For a successor, which must fail before its takeover if `open_for_writing` would fail after it."""
+        self.disk.root.chmod(0o700)  # This fails on a read-only file system.
         self._claim_directories(context, deployment_id, FileDisk)
 
     def open_for_writing(self, context: NodeContext, deployment_id: str) -> None:
@@ -60,7 +62,8 @@ class NodeDirectories:
 
     def _claim_directories(self, context: NodeContext, deployment_id: str, watermark_type: type[FileDisk]) -> None:
         """Also exclude other users, because deltas hold clients' rows."""
-        self.disk.root.chmod(0o700)
+        if stat.S_IMODE(self.disk.root.stat().st_mode) != 0o700:  # A node must start with a read-only data disk.
+            self.disk.root.chmod(0o700)
         context.watermark = watermark = open_watermark_directory(self._watermark, watermark_type)
         for directory in (self.disk, watermark):
             claim_directory(directory, deployment_id)

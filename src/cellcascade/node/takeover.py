@@ -61,6 +61,8 @@ def detach_process() -> Callable[[], None]:
         os._exit(0)
     os.setpgid(0, 0)  # A terminal sends SIGHUP to the command's process group when the session ends.
     reader.close()
+    with open(os.devnull, "wb") as file:  # A reader of the command's output would otherwise wait for the tower's exit.
+        os.dup2(file.fileno(), 1)
     os.register_at_fork(after_in_child=writer.close)
 
     def report_success() -> None:

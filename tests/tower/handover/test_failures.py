@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 
 import psutil
 import pytest
@@ -101,8 +102,8 @@ os.chmod = change_mode
 
 def test_detached_successor_outlives_the_terminal_of_its_command(tower):
     tower.start_serving()
-    command = tower.start_process("--detach")
-    assert command.wait(60) == 0
+    command = tower.start_process("--detach", stdout=subprocess.PIPE)
+    assert command.communicate(timeout=60)[0] == b"" and command.returncode == 0
     with contextlib.suppress(ProcessLookupError):
         os.killpg(command.pid, signal.SIGHUP)
     assert tower.request_generation() == 1

@@ -1,12 +1,17 @@
 """Reads a generation that the core no longer retains from the archives of its sites."""
 
+import contextlib
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
+import msgspec
+
 from cellcascade.errors import InputError
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import Manifest, Signed
 from cellcascade.generation.messages import BlobChunk, BlobRequest
+from cellcascade.generation.model_store import list_model_blobs
 from cellcascade.generation.operator_messages import READ_ARCHIVED_BLOB, READ_ARCHIVED_MANIFEST
+from cellcascade.generation.recovery_messages import READ_SIGNED_MANIFEST, ArchivedBranch
 from cellcascade.generation.transfer import BlobUnavailableError, HashMismatchError, PeerSource, download_blob
 from cellcascade.link.rpc import RejectedError, RetryLaterError, Transport
 from cellcascade.storage.archive_disk import READ_TIMEOUT_S
@@ -41,6 +46,23 @@ class ArchiveClient:
         return await self._read_any_archive(
             lambda site_id: self._transport.call_method(site_id, READ_ARCHIVED_MANIFEST, self._number, CALL_TIMEOUT_S)
         )
+
+    async def download_branch(self, blobs: BlobStore) -> ArchivedBranch:
+        """Download the generation with its ledger and, if an archive has it, its receipt."""
+        signed: Signed = await self._read_any_archive(
+            lambda site_id: self._transport.call_method(site_id, READ_SIGNED_MANIFEST, self._number, CALL_TIMEOUT_S)
+        )
+        manifest = msgspec.msgpack.decode(signed.body, type=Manifest)
+        refs = [manifest.exact_ledger] if manifest.exact_ledger else []
+        for model in (manifest.tower, manifest.hub):
+            await self.download_blob(blobs, model.spec)
+            refs += list_model_blobs(blobs, model.spec)
+        for ref in refs:
+            await self.download_blob(blobs, ref)
+        with contextlib.suppress(InputError):
+            await self.download_blob(blobs, manifest.receipt)
+            refs.append(manifest.receipt)
+        return ArchivedBranch(signed, list(dict.fromkeys(refs)))
 
     async def download_blob(self, blobs: BlobStore, ref: BlobRef) -> None:
         await self._read_any_archive(

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import fcntl
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -11,10 +12,16 @@ import msgspec
 from cellcascade.admin.core_client import CoreClient
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Release
-from cellcascade.generation.recovery_messages import READ_BACKUP_INDEX, RESTORE_BACKUP, BackupIndex
+from cellcascade.generation.recovery_messages import (
+    READ_BACKUP_INDEX,
+    RESTORE_BACKUP,
+    RESTORE_BRANCH,
+    ArchivedBranch,
+    BackupIndex,
+)
 from cellcascade.generation.transfer import BlobUnavailableError, PeerSource, download_blob
 from cellcascade.generation.upload import compute_disk_timeout_s, upload_blob
-from cellcascade.link.rpc import Empty, RetryLaterError, UnreachableError
+from cellcascade.link.rpc import Empty, RejectedError, RetryLaterError, UnreachableError
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore, MissingBlobError, UnreadableBlobError
 from cellcascade.storage.disk import Disk
@@ -74,7 +81,12 @@ async def write_backup(client: CoreClient, disk: Disk) -> BackupIndex:
             break
         await asyncio.sleep(READ_BACK_POLL_INTERVAL_S)
     index = await client.run_on_leader(download_state)
-    blobs.collect_garbage(index.blobs)
+    branches = {}
+    for number in index.archived_tips:
+        with contextlib.suppress(InputError):  # No archive has all its files. `list_missing_content` names it.
+            branches[number] = await client.open_archives(number).download_branch(blobs)
+    index = msgspec.structs.replace(index, branches=branches)
+    blobs.collect_garbage([*index.blobs, *(ref for branch in branches.values() for ref in branch.blobs)])
     write_record(disk, INDEX_NAME, index)
     return index
 
@@ -84,6 +96,8 @@ def list_missing_content(index: BackupIndex) -> list[str]:
     state = msgspec.msgpack.decode(index.state, type=_StateReferences)
     numbers = {*state.retained, *state.release.pinned}.difference(index.generations, state.release.pending_folds)
     missing = [f"generation {number}" for number in sorted(numbers)]
+    missing += [f"the archived generation {number}" for number in index.archived_tips if number not in index.branches]
+    missing += [f"the list of an archive ({problem})" for problem in index.unlisted_archives]
     if state.validation_rows is not None and state.validation_rows not in index.blobs:
         missing.append("the trusted validation rows")
     if read_back := state.release.read_back:
@@ -110,9 +124,8 @@ async def restore_backup(
     timeout_s = INDEX_TIMEOUT_S + compute_disk_timeout_s(sum(ref.size_bytes for ref in index.blobs))
     blobs = BlobStore(disk, is_archive=True)
 
-    async def upload_missing(site_id: str) -> list[int] | None:
-        progress = await client.transport.call_method(site_id, RESTORE_BACKUP, index, timeout_s)
-        for ref in progress.missing:
+    async def upload_blobs(site_id: str, refs: list[BlobRef]) -> None:
+        for ref in refs:
             try:
                 data = blobs.map_blob(ref)
             except UnreadableBlobError as error:
@@ -120,6 +133,16 @@ async def restore_backup(
             except MissingBlobError as error:
                 raise InputError(f"the backup is damaged: its file blobs/{ref.sha256} is missing or corrupt") from error
             await upload_blob(client.transport, site_id, ref, data)
+
+    async def upload_branch(branch: ArchivedBranch, site_id: str) -> None:
+        branch_timeout_s = INDEX_TIMEOUT_S + compute_disk_timeout_s(2 * sum(ref.size_bytes for ref in branch.blobs))
+        while missing := await client.transport.call_method(site_id, RESTORE_BRANCH, branch, branch_timeout_s):
+            await upload_blobs(site_id, missing)
+
+    async def upload_missing(site_id: str) -> list[int] | None:
+        request = msgspec.structs.replace(index, branches={})
+        progress = await client.transport.call_method(site_id, RESTORE_BACKUP, request, timeout_s)
+        await upload_blobs(site_id, progress.missing)
         if on_omitted and progress.omitted:
             on_omitted(progress.omitted)
         return progress.generations
@@ -128,9 +151,17 @@ async def restore_backup(
     while True:
         try:
             if (generations := await client.run_on_leader(upload_missing)) is not None:
-                return generations
+                break
         except UnreachableError:
             if (suspension := (await client.get_status()).suspension) is None:
                 raise
             if on_wait:
                 on_wait(suspension)
+    for number, branch in index.branches.items():
+        try:
+            await client.run_on_leader(partial(upload_branch, branch))
+        except RejectedError as error:
+            raise InputError(
+                f"the core has restored generations {generations}, but not the archived generation {number}: {error}"
+            ) from error
+    return generations

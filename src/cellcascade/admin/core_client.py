@@ -306,13 +306,13 @@ class CoreClient:
         number = release.released if number is None else number
         if not 1 <= number <= release.head:
             raise InputError(f"generation {number} does not exist; the head is {release.head}")
-        return await self._find_retained_manifest(number) or await self._open_archives(number).fetch_manifest()
+        return await self._find_retained_manifest(number) or await self.open_archives(number).fetch_manifest()
 
-    def _open_archives(self, number: int) -> ArchiveClient:
+    def open_archives(self, number: int) -> ArchiveClient:
         return ArchiveClient(self.transport, len(self._site_ids), self.run_on_leader, number)
 
     async def fetch_pair(self, manifest: Manifest) -> ModelPair:
-        archives = None if await self._find_retained_manifest(manifest.number) else self._open_archives(manifest.number)
+        archives = None if await self._find_retained_manifest(manifest.number) else self.open_archives(manifest.number)
         tower, hub = [await self.fetch_model(model.spec, archives) for model in (manifest.tower, manifest.hub)]
         return ModelPair(tower, hub, manifest.gates)
 

@@ -31,15 +31,18 @@ def back_up_core(
     credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Copy the state and the retained generations of the running core to a directory."""
+    """Copy the running core's state, retained generations and archived branches to a directory."""
     from cellcascade.admin.backup import list_missing_content, lock_backup_directory, write_backup
 
     with lock_backup_directory(directory) as disk:
         index = call_core(fleet, credentials, lambda client: write_backup(client, disk))
-    size_bytes = sum(ref.size_bytes for ref in index.blobs)
+    refs = {*index.blobs, *(ref for branch in index.branches.values() for ref in branch.blobs)}
+    size_bytes, archived = sum(ref.size_bytes for ref in refs), sorted(index.branches)
     text = f"Wrote generations {_format_list(index.generations)} to {directory} ({size_bytes / 1e6:,.1f} MB)."
+    text += f"\nIt also has the archived branches {_format_list(archived)}." if archived else ""
     missing = list_missing_content(index)
-    print_result(as_json, {"generations": index.generations, "size_bytes": size_bytes, "missing": missing}, text)
+    result = {"generations": index.generations, "archived": archived, "size_bytes": size_bytes, "missing": missing}
+    print_result(as_json, result, text)
     if missing:
         raise InputError(
             f"the backup is incomplete, because the core lacks {_format_list(missing)}. The rest is restorable. "

@@ -1,16 +1,20 @@
 """The core's HTTP server, which keeps a saturated site responsive (journal/core-load.md, journal/core-scale.md)."""
 
 import asyncio
+import contextlib
 import math
 from collections import defaultdict
 from functools import cached_property
+
+from aiohttp import web
 
 from cellcascade.config.fleet import Role
 from cellcascade.delta.messages import OFFER_BATCH, REPORT_INVENTORY, SUBMIT_BATCH
 from cellcascade.generation.messages import POLL_CORE, READ_BLOB, READ_MANIFESTS, WATCH_CORE
 from cellcascade.generation.operator_messages import ROLL_BACK
 from cellcascade.link.http.server import HttpServer
-from cellcascade.link.rpc import Peer
+from cellcascade.link.identity.credentials import PeerCertificate
+from cellcascade.link.rpc import Peer, RejectedError, RetryLaterError
 from cellcascade.telemetry.messages import REPORT_HUB
 
 MAX_HUB_CALLS_PER_ITERATION = 8
@@ -37,6 +41,20 @@ class CoreHttpServer(HttpServer):
     def _admission_slots(self) -> defaultdict[str | None, asyncio.Semaphore]:
         slots = {"releases": asyncio.Semaphore(MAX_RELEASE_CALLS_PER_ITERATION)}
         return defaultdict(lambda: asyncio.Semaphore(MAX_HUB_CALLS_PER_ITERATION), slots.items())
+
+    def _authenticate_peer(self, request: web.Request) -> Peer:
+        """Record the calls of hub machines that the fleet file lacks. They prove that it may be outdated."""
+        try:
+            return super()._authenticate_peer(request)
+        except RetryLaterError:
+            if fields := request.get_extra_info("peercert"):
+                certificate = PeerCertificate.parse_fields(fields)
+                with contextlib.suppress(RejectedError):
+                    certificate.check_validity(self._context.fleet)
+                    if certificate.peer.role is Role.HUB:
+                        now_s = asyncio.get_running_loop().time()
+                        self._context.unlisted_call_times_s[certificate.peer.node_id] = now_s
+            raise
 
     async def wait_for_admission(self, peer: Peer, method_name: str) -> None:
         loop = asyncio.get_running_loop()

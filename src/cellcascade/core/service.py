@@ -77,7 +77,7 @@ class CoreService:
             add_release_handlers(context, router, replica, client, keyring, coordinator.is_outdated, gate.can_lead)
             add_archive_handlers(context, router, replica, keyring)
             add_relay_handlers(context, transport, router)
-            BackupService(context, site_router, replica, leadership, coordinator, keyring)
+            BackupService(context, site_router, replica, leadership, coordinator, inventory.archived_tips, keyring)
             add_registry_handlers(context, router, replica, leadership)
             self._runners += [
                 self.fleet_status.run,

@@ -13,6 +13,8 @@ from cellcascade.generation.recovery_record import RecoveryRecord
 
 MODELS = "models"
 """The subject of `publish` and `rollback`."""
+SHADOW = "shadow"
+"""The subject of `publish --shadow` and `rollback --shadow`, which release nothing."""
 PAUSE = "pause"
 VALIDATION = "validation"
 VALIDATION_SCHEMA = "validation schema"
@@ -21,6 +23,7 @@ REVOCATIONS = "revocations"
 MAX_RELEASES_PER_GENERATION = 1000
 MAX_UNPINNED_SUBJECT_COUNT = 256
 """Every tower downloads the release. The ranges below stand for older `unpin` commands."""
+_TIMED_SUBJECTS = (MODELS, SHADOW, PAUSE, VALIDATION)
 _PIN_PREFIX = "pin "
 _OTHER_SUBJECTS = "*"
 """A release up to 0.3 names no subjects, so each of its commands counts as committed at its own sequence."""
@@ -61,15 +64,44 @@ def has_newer_command(release: Release, other: Release) -> bool:
     return merge_commands(other, [release]) != merge_commands(other, [])
 
 
-def protect_recent_commands(own: Release, others: Iterable[Release]) -> Release:
+def record_command_times(release: Release, previous: Release, now_ms: int) -> Release:
+    """Return `release` with the time of each command since `previous`. A clock step reverses no such pair."""
+    times = dict(release.command_times_ms)
+    for subject, sequence in get_command_sequences(release).items():
+        if subject in _TIMED_SUBJECTS and sequence > previous.sequence:
+            times[subject] = max(now_ms, times.get(subject, 0) + 1)
+    return replace(release, command_times_ms=tuple(sorted(times.items())))
+
+
+def order_commands_by_time(own: Release, others: Sequence[Release], is_any_unordered: bool = False) -> Release:
+    """Raise the sequence of each command of `own` above those of the earlier ones whose sequences prove nothing.
+
+    A randomly drawn epoch is above the epochs that it has skipped, even if one of those has run later. Only then, or
+    with `is_any_unordered`, do the times decide.
+    """
+    sequences = get_command_sequences(own)
+    for subject, time_ms in own.command_times_ms:
+        number = (sequence := sequences[subject]) // MAX_RELEASES_PER_GENERATION
+        rank = sum(get_command_sequence(other, subject) <= sequence for other in others)  # Two raised ones keep order.
+        for other in others:
+            is_unordered = is_any_unordered or any(first <= number < epoch for first, epoch in other.skipped_ranges)
+            other_sequence = get_command_sequence(other, subject)
+            is_later = time_ms > dict(other.command_times_ms).get(subject, 0)
+            if is_unordered and is_later and other_sequence > sequence:
+                sequences[subject] = max(sequences[subject], other_sequence + 1 + rank)
+    return _replace_sequences(own, sequences) if own.command_times_ms else own
+
+
+def protect_recent_commands(own: Release, others: Iterable[Release], backup_sequence: int = 0) -> Release:
     """Order the commands since the last recovery of a current core after those from all other recoveries.
 
-    Without a confirmed clock, an earlier recovery can have skipped to higher sequences.
+    Those can have drawn higher sequences. So can the fleet of a backup that is about to be restored.
     """
-    if own.min_generation == 1:
+    if own.min_generation == 1 and not backup_sequence:
         return own
     first = own.min_generation * MAX_RELEASES_PER_GENERATION
-    last = max((other.sequence for other in others if other.min_generation != own.min_generation), default=0)
+    foreign = [other for other in others if other.min_generation != own.min_generation]
+    last = max([backup_sequence, *(max(item.sequence, *get_command_sequences(item).values()) for item in foreign)])
     sequences = get_command_sequences(own)
     recent = [key for key, value in sequences.items() if value > first and not key.startswith(_PIN_RANGE_PREFIX)]
     return _replace_sequences(own, sequences | {key: max(sequences[key], last + 1) for key in recent})
@@ -78,7 +110,7 @@ def protect_recent_commands(own: Release, others: Iterable[Release]) -> Release:
 def merge_commands(own: Release, others: Sequence[Release]) -> Release:
     """Return `own` with the effect and the sequence of the newest command on each subject.
 
-    MODELS gets only its sequence. The result does not depend on the order of the inputs, or on their repetition.
+    MODELS and SHADOW get only their sequences. The order and the repetition of the inputs do not matter.
     """
     releases = [(release, get_command_sequences(release)) for release in (own, *others)]
     subjects = {subject for _, sequences in releases for subject in sequences}
@@ -105,6 +137,9 @@ def merge_commands(own: Release, others: Sequence[Release]) -> Release:
         pinned=tuple(filter(is_pinned, sorted({number for release, _ in releases for number in release.pinned}))),
         revocations_version=max(release.revocations_version for release, _ in releases),
         moves_version=max(release.moves_version for release, _ in releases),
+        command_times_ms=tuple(
+            item for key in sorted(_TIMED_SUBJECTS) for item in select_release(key).command_times_ms if item[0] == key
+        ),
         has_archived_tips=any(release.has_archived_tips for release, _ in releases),
     )
     return _replace_sequences(merged, {subject: select_newest(subject)[0] for subject in subjects})

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from itertools import pairwise
 from typing import NamedTuple
 
-from cellcascade.generation.manifest import Manifest, Signed
+from cellcascade.generation.manifest import EMPTY_LEDGER, Manifest, Signed
 from cellcascade.generation.manifest_migration import migrate_manifests
 
 
@@ -61,7 +61,8 @@ class GenerationGraph:
     def may_contain(self, number: int, ancestor: Manifest) -> bool:
         """Return False if the manifests show that generation `number` does not extend the weights of `ancestor`."""
         chain = self._list_weights_chain(self.manifests[number].weights_source)
-        has_gap = chain[-1] not in self.manifests and chain[-1] > ancestor.weights_source
+        root = self.manifests.get(chain[-1])  # One with deltas is from before release 0.5, and has an unknown parent.
+        has_gap = (root is None or root.ledger != EMPTY_LEDGER) and chain[-1] > ancestor.weights_source
         return has_gap or ancestor.weights_source in chain
 
     def trace_served_history(self, number: int) -> ServedHistory:

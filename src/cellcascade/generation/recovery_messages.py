@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from cellcascade.config.fleet import NodeId, Role
+from cellcascade.generation.manifest import Signed
 from cellcascade.link.rpc import Empty, Method, OperatorRole
 from cellcascade.storage.blob_ref import BlobRef
 
@@ -35,12 +36,24 @@ class RecoveryStatus(msgspec.Struct, frozen=True):
     awaited_hub_ids: list[str]
 
 
+class ArchivedBranch(msgspec.Struct, frozen=True):
+    """A branch tip that has left the core for an archive."""
+
+    manifest: Signed
+    blobs: list[BlobRef]
+
+
 class BackupIndex(msgspec.Struct, frozen=True):
     state: bytes
     """The core's encoded state."""
     generations: list[int]
     blobs: list[BlobRef]
     format_version: Literal[1] = 1
+    archived_tips: list[int] = []
+    """The branch tips that only the sites' archives hold. The client copies them into `branches`."""
+    branches: dict[int, ArchivedBranch] = {}
+    unlisted_archives: list[str] = []
+    """The errors of the sites whose archives may have further tips."""
 
 
 class RestoreProgress(msgspec.Struct, frozen=True):
@@ -67,3 +80,7 @@ SKIP_LOST_NUMBERS = Method(
 """States that the fleet has had generations. A core without any first moves to a random epoch."""
 READ_BACKUP_INDEX = Method("operator.backup.v1", Empty, BackupIndex, _OPERATOR)
 RESTORE_BACKUP = Method("operator.restore.v1", BackupIndex, RestoreProgress, _OPERATOR)
+READ_SIGNED_MANIFEST = Method("operator.archived_signed_manifest.v1", int, Signed, _OPERATOR)
+"""Every site serves this from its own archive."""
+RESTORE_BRANCH = Method("operator.restore_branch.v1", ArchivedBranch, list[BlobRef], _OPERATOR)
+"""Writes the branch to the leader's archive, or returns the blobs that the caller must upload first."""

@@ -49,6 +49,8 @@ class NodeContext:
     """The highest version of signed settings whose revocations are in `fleet`, even if the node has reverted it."""
     unlisted_hub_ids: frozenset[str] = frozenset()
     """On a core node, the hubs that newer settings than `fleet` have added."""
+    unlisted_call_times_s: dict[str, float] = field(default_factory=dict)
+    """On a core node, when each hub machine that `fleet` lacks last called with a valid certificate."""
     has_unfolded_deltas: Callable[[], bool] = lambda: True
     """Set on a hub machine. It returns False only if the machine's verdict table is current and has no open entry."""
     request_referral: Callable[[str], bool] = lambda tower_id: False

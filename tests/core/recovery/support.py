@@ -52,10 +52,11 @@ async def commit_unconfirmed(command):
         await command
 
 
-async def upload_delta(core, delta):
-    tower, data = core.nodes.get("t0") or core.network.add_node("t0", run_idle_node), msgspec.msgpack.encode(delta)
+async def upload_delta(core, delta, machine_id="m0"):
+    tower_id, data = delta.id.tower_id, msgspec.msgpack.encode(delta)
+    tower = core.nodes.get(tower_id) or core.network.add_node(tower_id, run_idle_node)
     chunk = UploadChunk(DeltaHeader(delta.id, delta.content.base_generation, compute_blob_ref(data)), 0, data)
-    progress = await tower.call_method("m0", UPLOAD_DELTA, chunk)
+    progress = await tower.call_method(machine_id, UPLOAD_DELTA, chunk)
     assert (progress.next_offset, progress.result) == (None, None)
 
 

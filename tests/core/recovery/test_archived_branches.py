@@ -2,10 +2,13 @@
 
 import asyncio
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
-from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.admin.backup import list_missing_content, restore_backup, write_backup
+from cellcascade.generation.signing import compute_manifest_hash, sign_record
+from cellcascade.lab.simulation.daemons import KEYRING, run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from tests.core.recovery.support import (
     TOPOLOGIES,
@@ -102,27 +105,90 @@ async def test_generation_without_an_audit_blob_outlasts_an_archive_outage(core,
     assert await count_folds(core, delta, pair) == 1
 
 
-@pytest.mark.parametrize(("is_archive_unreadable", "later_limit"), [(False, 1), (True, 1), (True, 32)])
-@run_on_core(run_simulated_hub, retained_generations=2, retained_branches=1)
-async def test_delta_of_an_archived_tip_is_not_folded_again_after_a_core_loss(core, is_archive_unreadable, later_limit):
-    delta, _, number = await fold_into_new_lineage(core, 1)
+async def archive_fold(core):
+    """Return a delta, its imported pair, and its fold, which has left the core."""
+    delta, pair, number = await fold_into_new_lineage(core, 1)
     for sequence in (2, 3, 4):
         await fold_into_new_lineage(core, sequence)
     assert number not in core.get_snapshot().state.retained
-    archive = core.nodes[await core.get_leader_id()].archive
     destroy_machines(core, MACHINE_IDS)  # Their workers still had the tip.
     await asyncio.sleep(30)
+    return delta, pair, number
 
-    archive.is_unreadable = is_archive_unreadable
+
+@pytest.mark.parametrize(
+    ("fault", "later_limit"), [("", 1), ("replaced leader", 1), ("unreadable", 1), ("unreadable", 32), ("unmounted", 1)]
+)
+@run_on_core(run_simulated_hub, retained_generations=2, retained_branches=1)
+async def test_delta_of_an_archived_tip_is_not_folded_again_after_a_core_loss(core, fault, later_limit):
+    delta, *_ = await archive_fold(core)
+    archives = {key: core.nodes[key].archive for key in core.network.fleet.site_ids}
+    files = {key: dict(archive.files) for key, archive in archives.items()}
+    for site_id, archive in archives.items():
+        archive.is_unreadable = fault == "unreadable"
+        if fault == "unmounted" or (fault == "replaced leader" and site_id == await core.get_leader_id()):
+            archive.restore_files({})
     fleet = core.network.fleet
     core.network.fleet = replace(fleet, release=replace(fleet.release, retained_branches=later_limit))
     count = len(core.list_events("read_back_finished"))
     restore_disks(core)
     await asyncio.sleep(60)
-    if is_archive_unreadable:
+    if fault in ("unreadable", "unmounted"):
         assert "cannot read the branches in the archive" in await get_condition(core, "hubs_unread")
         assert len(core.list_events("read_back_finished")) == count
-        archive.is_unreadable = False
+        for site_id, archive in archives.items():
+            archive.is_unreadable = False
+            archive.restore_files(files[site_id])
 
     await wait_until(lambda: len(core.list_events("read_back_finished")) > count)
     assert delta.id in core.get_snapshot().ledger
+
+
+@pytest.mark.parametrize("remedy", ["restore", "expire_branches"])
+@run_on_core(run_simulated_hub, core_ids=("east",), retained_generations=2, retained_branches=1)
+async def test_recovery_without_the_archive_waits_for_a_backup_or_for_the_operator(core, remedy):
+    delta, pair, number = await archive_fold(core)
+    index = await write_backup(core.client, backup := VirtualDisk())
+    assert not list_missing_content(index)
+    core.nodes["east"].archive = VirtualDisk()
+    assert f"the archived generation {number}" in await list_missing_after_restart(core)
+    restore_disks(core)
+    await asyncio.sleep(60)
+    assert core.get_snapshot().state.get_read_back()
+
+    if remedy == "restore":
+        await restore_backup(core.client, backup)
+    else:
+        context = core.nodes["east"].context
+        context.fleet = replace(context.fleet, release=replace(context.fleet.release, expire_branches=True))
+
+    await wait_until(lambda: not core.get_snapshot().state.get_read_back())
+    if remedy == "restore":
+        assert (await core.client.look_up_delta(delta.id)).state == "archived"
+        await core.client.roll_back(to=number)
+        assert await count_folds(core, delta, pair) == 1
+
+
+async def list_missing_after_restart(core):
+    core.nodes["east"].restart()
+    return list_missing_content(await write_backup(core.client, VirtualDisk()))
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), retained_generations=2)
+async def test_recovery_reads_the_unmarked_tips_of_release_0_4_3(core):
+    """Its manifests state no height. The hub has lost the fold, as it does once a tip leaves the core."""
+    await asyncio.sleep(5)
+    await upload_delta(core, delta := build_delta(0))
+    manifest = core.get_snapshot().manifests[await find_generation(core, delta)]
+    archive, old = VirtualDisk(), replace(manifest, height=0, weights_parent=0, replaces=0, number=1)
+    archive.write_file(f"blobs/{old.ledger.sha256}", core.read_blob(old.ledger))
+    signed = sign_record(old, KEYRING)
+    archive.write_file(f"manifests/1.{compute_manifest_hash(signed)}", msgspec.msgpack.encode(signed))
+    core.nodes["east"].archive = archive
+    destroy_machines(core, MACHINE_IDS)
+    restore_disks(core)
+
+    await asyncio.sleep(10)
+    await core.client.skip_lost_numbers()
+
+    await wait_until(lambda: delta.id in core.get_snapshot().ledger)

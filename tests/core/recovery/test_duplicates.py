@@ -112,19 +112,29 @@ async def refold_without_other_hub(core, delta):
     return await find_generation(core, delta)
 
 
+@pytest.mark.parametrize("source", ["backup", "pinned backup", "old disks"])
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
-async def test_backup_returns_the_only_copy_of_a_delta_of_a_destroyed_hub(core):
-    """Only the destroyed hub stored generation 2, so its other delta is folded again. No generation gets it twice."""
-    await core.submit_batch(build_batch(only_copy := build_delta(1), hub_id="other"), machine_id="m3")
+async def test_source_with_the_only_copy_of_a_delta_duplicates_no_other(core, source):
+    """Only the destroyed hub stored generation 2, so its other delta is folded again."""
+    await core.submit_batch(build_batch(build_delta(1), hub_id="other"), machine_id="m3")
     await fold_without_hub(core, delta := build_delta(0))
     await core.wait_for_head(2)
+    if source == "pinned backup":
+        await core.client.set_pinned(2, True)
     await write_backup(core.client, backup := VirtualDisk())
+    disks, omitted = copy_disks(core), {}
     number = await refold_without_other_hub(core, delta)
 
-    await restore_backup(core.client, backup)
+    if source == "old disks":
+        core.network.fleet = replace(core.network.fleet, hubs=core.network.fleet.hubs[:1])
+        restore_disks(core, disks)
+        await asyncio.sleep(60)
+    else:
+        await restore_backup(core.client, backup, on_omitted=omitted.update)
+        assert "keep the backup" in omitted[2]
 
-    assert list_folding_generations(core, only_copy) == [2]
-    assert 2 not in core.get_snapshot().build_graph().list_contained(number)
+    check_single_fold(core, delta)
+    assert list_folding_generations(core, delta) == [number]
     assert await count_folds(core, delta, build_pair(), number) == 1
 
 
@@ -143,7 +153,7 @@ async def test_backup_does_not_return_a_fold_that_was_repeated_after_the_removal
 
     assert await restore_backup(core.client, backup, on_omitted=omitted.update) == [1]
 
-    assert "folded all its deltas into other generations" in omitted[2]
+    assert "has since folded deltas of it again" in omitted[2]
     check_single_fold(core, delta)
 
 

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from cellcascade.core.recovery.coordinator import UNLISTED_CALL_TIMEOUT_S
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from tests.core.recovery.support import (
@@ -52,3 +53,19 @@ async def test_recovery_from_an_emptied_hub_awaits_the_hubs_outside_the_set(core
         assert not (await core.client.get_status()).paused
     disconnect_machines(core, [])
     await wait_until(lambda: core.get_snapshot().state.paused, timeout_s=120)
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_recovery_from_an_emptied_hub_waits_while_a_hub_outside_the_fleet_file_calls(core):
+    await asyncio.sleep(10)
+    disks = copy_disks(core)
+    destroy_machines(core, MACHINE_IDS)
+    restore_disks(core, disks)
+    for _ in range(30):
+        await asyncio.sleep(1)
+        core.nodes["east"].context.unlisted_call_times_s["added-a"] = asyncio.get_running_loop().time()
+
+    assert "the core's settings lack added-a" in (await core.client.get_status()).suspension
+
+    await asyncio.sleep(UNLISTED_CALL_TIMEOUT_S + 10)
+    assert not (await core.client.get_status()).suspension

@@ -22,8 +22,18 @@ from tests.core.recovery.support import (
 from tests.core.support import MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
 
+THREE_HUBS = ("hub", "other", "third")
 THIRD_MACHINE_IDS = ("m6", "m7", "m8")
 OTHER_MACHINE_IDS = tuple(f"m{index}" for index in range(6))
+
+
+def build_late_delta(core):
+    """Return a delta of tower t1, which the third hub now serves."""
+    fleet = core.network.fleet
+    core.network.fleet = replace(fleet, towers=(*fleet.towers[:1], replace(fleet.towers[0], id="t1", hub="third")))
+    for node in core.nodes.values():
+        node.context.set_fleet(core.network.fleet)
+    return replace(delta := build_delta(1), id=replace(delta.id, tower_id="t1"))
 
 
 def list_folds(core, delta):
@@ -98,3 +108,34 @@ async def test_deltas_of_a_void_fold_keep_the_base_of_their_replaced_lineage(cor
     disconnect_machines(core, ())
     await core.submit_batch(batch)
     await wait_until(lambda: list_folds(core, delta), interval_s=1)
+
+
+@run_on_core(
+    run_simulated_hub,
+    core_ids=("east",),
+    hub_ids=("hub", "other", "third"),
+    retained_generations=2,
+    retained_branches=1,
+)
+async def test_void_fold_does_not_return_as_the_base_of_a_late_delta(core):
+    await core.client.set_paused(True)
+    await upload_delta(core, delta := build_delta(0))
+    await upload_delta(core, late_delta := build_late_delta(core), "m6")
+    await asyncio.sleep(2 * PERIOD_S)
+    core.triggers["commit_started"] = lambda node: disconnect_machines(core, OTHER_MACHINE_IDS)
+    await core.client.set_paused(False)
+    await core.wait_for_commit(2)
+    await asyncio.sleep(10)
+    assert list_folds(core, delta) == list_folds(core, late_delta) == [2]
+    disconnect_machines(core, THIRD_MACHINE_IDS)
+    restore_disks(core, copy_disks(core))
+    await wait_until(lambda: not has_deltas(core), timeout_s=200)
+    for seed in range(1, 5):
+        await core.client.publish_models(build_pair(seed), True, True)
+        await asyncio.sleep(10)
+    assert (await core.client.look_up_delta(delta.id)).state == "archived"
+
+    disconnect_machines(core, [])
+
+    await wait_until(lambda: late_delta.id in core.get_snapshot().ledger, timeout_s=200)
+    assert 2 not in [event["generation"] for event in core.list_events("generation_adopted")]

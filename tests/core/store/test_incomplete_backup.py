@@ -41,7 +41,8 @@ def test_command_fails_only_for_an_incomplete_backup(tmp_path, monkeypatch, caps
     monkeypatch.setattr(recovery, "call_core", lambda *arguments: BackupIndex(state, [2], []))
     with pytest.raises(InputError, match="the core lacks generation 1"):
         recovery.back_up_core(tmp_path / "incomplete", as_json=True)
-    assert json.loads(capsys.readouterr().out) == {"generations": [2], "size_bytes": 0, "missing": ["generation 1"]}
+    result = json.loads(capsys.readouterr().out)
+    assert result == {"generations": [2], "archived": [], "size_bytes": 0, "missing": ["generation 1"]}
 
 
 @run_on_core(core_ids=SINGLE_SITE)

@@ -49,6 +49,8 @@ async def adopt_state(
     # Its ledger then also covers those without an exact one.
     if {other.state.release.head, *tips, *other.state.release.pending_folds} <= set(numbers):
         base = await asyncio.to_thread(_retain_generations, context, base, numbers, other.ledger)
+        covered = tuple(sorted({*base.state.covered_archived_tips, *other.state.covered_archived_tips}))
+        base = base.replace_state(replace(base.state, covered_archived_tips=covered))
     else:
         exact = [number for number in numbers if other.manifests[number].has_exact_ledger]
         base = await adopt_generations(context, replica, base, exact)

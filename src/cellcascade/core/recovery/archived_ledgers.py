@@ -7,6 +7,8 @@ still holds such a delta would have it folded a second time.
 import asyncio
 import contextlib
 
+import msgspec
+
 from cellcascade.config.fleet import Role
 from cellcascade.core.store.archive_reader import (
     TIP_DIRECTORY,
@@ -17,8 +19,11 @@ from cellcascade.core.store.archive_reader import (
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
-from cellcascade.errors import InputError
+from cellcascade.errors import DECODE_ERRORS, InputError
+from cellcascade.generation.graph import GenerationGraph
+from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.messages import BlobRequest
+from cellcascade.generation.signing import decode_signed
 from cellcascade.generation.transfer import BlobUnavailableError
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import CallError, Method, Peer, RejectedError, RetryLaterError, Router, Transport
@@ -41,31 +46,58 @@ class ArchivedLedgers:
         self._transport = transport
         self._replica = replica
         self._keyring = keyring
+        self._marked_numbers: set[int] = set()
         router.add_handler(LIST_TIPS, self._handle_listing)
 
-    async def read_ledger(self, base: Snapshot, is_required: bool) -> Ledger:
-        """Return the union of both sites' ledgers. With `is_required`, raise RetryLaterError if an archive fails."""
-        ledger = Ledger()
-        for site_id in self._context.fleet.site_ids:
+    async def read_ledger(self, base: Snapshot) -> Ledger:
+        """Return the union of both sites' ledgers. Raise RetryLaterError if one that the release records is missing.
+
+        An empty directory may be an unmounted volume, so only `release.expire_branches` lets the core go without it.
+        """
+        ledger, state, read_numbers = Ledger(), base.state, set[int]()
+        tips, problems = await self.list_tips(base)
+        for site_id, (number, _, ref) in tips:
             try:
-                ledger = await self._merge_site(ledger, site_id, base)
+                source = ArchiveSource(self._context, self._transport, site_id)
+                if number not in read_numbers and (data := await _read_blob(source, ref)):
+                    ledger = await asyncio.to_thread(ledger.merge_ledger, decode_ledger(data, number))
+                    read_numbers.add(number)
+            except (CallError, OSError) as error:
+                problems[site_id] = f"{site_id}: {error}"
+        known_numbers = {*state.covered_archived_tips, *state.retained, *read_numbers}
+        unread = sorted(set(state.release.archived_tips) - known_numbers)
+        may_lack_unnamed_tips = state.release.has_archived_tips and bool(problems or not read_numbers)
+        if (unread or may_lack_unnamed_tips) and not self._context.fleet.release.expire_branches:
+            cause = "; ".join(problems.values()) or f"no site has generations {unread or 'that have left the core'}"
+            raise RetryLaterError(
+                f"cannot read the branches in the archive ({cause}); mount it, run `cellcascade restore`, or set "
+                "release.expire_branches if it is lost"
+            )
+        return ledger
+
+    async def list_tips(self, base: Snapshot) -> tuple[list[tuple[str, ArchivedTip]], dict[str, str]]:
+        """Return this fleet's tips in both archives, each with its site, and the errors by site."""
+        found: list[tuple[str, ArchivedTip]] = []
+        problems, token = {}, base.released.provenance.fleet_token if base.released else None
+        for site_id in sorted(self._context.fleet.site_ids, key=self._context.node_id.__ne__):
+            min_number = 0
+            try:
+                while tips := await self._fetch_tips(site_id, min_number):
+                    # The horizons of a lost fleet may be above the numbers of this one.
+                    found += [(site_id, tip) for tip in tips if token in (None, tip[1])]
+                    min_number = tips[-1][0] + 1
             except RejectedError:  # Release 0.4.3 lists no tips.
                 continue
             except (CallError, OSError) as error:
-                if is_required:
-                    raise RetryLaterError(f"cannot read the branches in the archive of {site_id}: {error}") from error
-        return ledger
+                problems[site_id] = f"{site_id}: {error}"
+        return found, problems
 
-    async def _merge_site(self, ledger: Ledger, site_id: str, base: Snapshot) -> Ledger:
-        source, min_number = ArchiveSource(self._context, self._transport, site_id), 0
-        while tips := await self._fetch_tips(site_id, min_number):
-            for number, fleet_token, ref in tips:
-                # The horizons of a lost fleet may be above the numbers of this one.
-                is_own_fleet = base.released is None or fleet_token == base.released.provenance.fleet_token
-                if is_own_fleet and (data := await _read_blob(source, ref)):
-                    ledger = await asyncio.to_thread(ledger.merge_ledger, decode_ledger(data, number))
-            min_number = tips[-1][0] + 1
-        return ledger
+    async def mark_tips(self) -> None:
+        """Mark the tips that have left the core in this site's archive, whichever site has led at that time."""
+        numbers = set(self._replica.snapshot.state.release.archived_tips)
+        if (archive := self._context.archive) and numbers - self._marked_numbers:
+            await asyncio.to_thread(_write_marks, archive, numbers)
+            self._marked_numbers = numbers
 
     async def _fetch_tips(self, site_id: str, min_number: int) -> list[ArchivedTip]:
         if site_id == self._context.node_id:
@@ -79,7 +111,9 @@ class ArchivedLedgers:
     def _list_tips(self, archive: Disk, min_number: int) -> list[ArchivedTip]:
         """No command can restore a tip whose manifest or ledger is damaged, so its deltas may be folded again."""
         tips: list[ArchivedTip] = []
-        for number, _ in list_archived_files(archive, TIP_DIRECTORY, min_number):
+        numbers = {number for number, _ in list_archived_files(archive, TIP_DIRECTORY, min_number)}
+        numbers |= {*self._replica.snapshot.state.release.archived_tips, *_list_old_tips(archive)}
+        for number in sorted(number for number in numbers if number >= min_number):
             with contextlib.suppress(InputError):
                 manifest, _ = read_archived_manifest(archive, self._keyring, self._replica.snapshot, number)
                 if manifest.exact_ledger and not manifest.has_superset_ledger:
@@ -87,6 +121,27 @@ class ArchivedLedgers:
             if len(tips) == MAX_TIPS_PER_CALL:
                 break
         return tips
+
+
+def _write_marks(archive: Disk, numbers: set[int]) -> None:
+    """Mark those of `numbers` that `archive` has. This blocks."""
+    marked = set(archive.list_files(TIP_DIRECTORY))
+    for number, name in list_archived_files(archive, "manifests", 0):
+        if number in numbers and name not in marked:
+            archive.write_file(f"{TIP_DIRECTORY}/{name}", b"")
+
+
+def _list_old_tips(archive: Disk) -> set[int]:
+    """Return the folds of release 0.4.3 that no other one extends. That release marked no tip. This blocks."""
+    manifests, signed_manifests = {}, {}
+    for number, name in list_archived_files(archive, "manifests", 0):
+        with contextlib.suppress(InputError, *DECODE_ERRORS):
+            signed = decode_signed(archive.read_file(f"manifests/{name}"))
+            if (manifest := msgspec.msgpack.decode(signed.body, type=Manifest)).height:
+                break
+            manifests[number], signed_manifests[number] = manifest, signed
+    folds = [item for item in GenerationGraph(manifests, signed_manifests).manifests.values() if item.kind == "learned"]
+    return {fold.number for fold in folds} - {fold.weights_parent for fold in folds}
 
 
 async def _read_blob(source: ArchiveSource, ref: BlobRef) -> bytes | None:

@@ -8,11 +8,13 @@ from msgspec.structs import replace
 from cellcascade.core.audit import log_command
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.recovery.adoption import adopt_state, extend_chain
+from cellcascade.core.recovery.archived_ledgers import ArchivedLedgers
 from cellcascade.core.recovery.continuation import continue_release
 from cellcascade.core.recovery.coordinator import RecoveryCoordinator
-from cellcascade.core.recovery.merge import complete_release, merge_states
+from cellcascade.core.recovery.merge import MAX_ARCHIVED_TIP_COUNT, complete_release, merge_shadow_runs, merge_states
+from cellcascade.core.recovery.second_folds import list_refolded
+from cellcascade.core.store.archive_reader import TIP_DIRECTORY, get_archive
 from cellcascade.core.store.leadership import Leadership
-from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.maintenance import list_state_blobs
 from cellcascade.core.store.replica import Replica, decode_manifest_list
 from cellcascade.core.store.replicated_blobs import Proposal, list_audit_blobs, list_essential_blobs
@@ -21,12 +23,20 @@ from cellcascade.errors import InputError
 from cellcascade.generation import commands
 from cellcascade.generation.chain import ManifestChain
 from cellcascade.generation.manifest import Manifest, Release
-from cellcascade.generation.recovery_messages import READ_BACKUP_INDEX, RESTORE_BACKUP, BackupIndex, RestoreProgress
-from cellcascade.generation.signing import verify_record
+from cellcascade.generation.recovery_messages import (
+    READ_BACKUP_INDEX,
+    RESTORE_BACKUP,
+    RESTORE_BRANCH,
+    ArchivedBranch,
+    BackupIndex,
+    RestoreProgress,
+)
+from cellcascade.generation.signing import compute_manifest_hash, verify_record
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Empty, Peer, RetryLaterError, Router
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef
+from cellcascade.storage.blob_store import BlobStore
 
 REPLICATION_STEP_S = 10.0
 PINNED_VERSION_COUNT = 100
@@ -41,13 +51,16 @@ class BackupService:
         replica: Replica,
         leadership: Leadership,
         coordinator: RecoveryCoordinator,
+        archives: ArchivedLedgers,
         keyring: Keyring,
     ) -> None:
         self._context = context
         self._replica = replica
         self._leadership = leadership
         self._coordinator = coordinator
+        self._archives = archives
         self._keyring = keyring
+        router.add_handler(RESTORE_BRANCH, self._restore_branch)
         router.add_handler(READ_BACKUP_INDEX, self._read_index)
         router.add_handler(RESTORE_BACKUP, self._restore_backup)
 
@@ -84,8 +97,41 @@ class BackupService:
             has_expired = not set(snapshot.state.retained) <= {*generations, *state.retained}
             if not is_lost or has_expired or state.validation_rows != rows:
                 raise RetryLaterError(f"{self._context.node_id} is still fetching {len(set(awaited))} blobs")
+        tips, problems = await self._archives.list_tips(snapshot)
+        archived, release = {number for _, (number, _, _) in tips}, snapshot.state.release
+        if not self._context.fleet.release.expire_branches:
+            archived.update(release.archived_tips)
+        # The release names the last tips. Release 0.5.0 named none, and marked them only at the leading site.
+        has_unnamed_tips = release.has_archived_tips or len(release.archived_tips) == MAX_ARCHIVED_TIP_COUNT
         log_command(self._context.log, peer.node_id, "backup")
-        return BackupIndex(snapshot.record.value, generations, list(dict.fromkeys(refs)))
+        return BackupIndex(
+            snapshot.record.value,
+            generations,
+            list(dict.fromkeys(refs)),
+            archived_tips=sorted(archived.difference(generations)),
+            unlisted_archives=list(problems.values()) if has_unnamed_tips else [],
+        )
+
+    async def _restore_branch(self, peer: Peer, branch: ArchivedBranch) -> list[BlobRef]:
+        blobs, archive = self._replica.blobs, BlobStore(get_archive(self._context), is_archive=True)
+        manifest = verify_record(branch.manifest, Manifest, self._keyring)
+        name = f"{manifest.number}.{compute_manifest_hash(branch.manifest)}"
+        absent = await asyncio.to_thread(lambda: [ref for ref in branch.blobs if not archive.has_blob(ref)])
+        await blobs.pin_import(pin_id := f"branch-{name}", absent)
+        if missing := await blobs.list_missing(absent):
+            return missing
+
+        def write_branch() -> None:
+            for ref in absent:
+                archive.write_blob(blobs.local.map_blob(ref))
+            if not all(map(archive.has_blob, list_essential_blobs(archive, manifest))):
+                raise InputError(f"the backup does not list all blobs of generation {manifest.number}")
+            archive.disk.write_file(f"manifests/{name}", msgspec.msgpack.encode(branch.manifest))
+            archive.disk.write_file(f"{TIP_DIRECTORY}/{name}", b"")
+
+        await asyncio.to_thread(write_branch)
+        blobs.unpin_import(pin_id)
+        return []
 
     async def _restore_backup(self, peer: Peer, index: BackupIndex) -> RestoreProgress:
         """The upload may precede the recovery from the hubs, which then need not download the same blobs."""
@@ -136,19 +182,21 @@ class BackupService:
                 "has restored nothing; restore into a fleet with empty disks before any `publish`"
             )
         state = complete_release(backup.state)
-        release, own = state.release, commands.protect_recent_commands(base.state.release, [state.release])
+        own = commands.order_commands_by_time(base.state.release, [release := state.release], is_any_unordered=True)
+        own = commands.protect_recent_commands(own, [release])
         is_released = release.released in numbers and _has_newer_models(release, own, base.state)
         base = base.add_manifests(chain.signed_manifests.values())
-        required = {*base.state.retained, *own.pinned, *release.pinned, *base.state.lost_generations}
-        required.add(release.released if is_released else 0)
-        refolded = await self._list_refolded(base, [number for number in numbers if number not in required])
-        omitted |= dict.fromkeys(refolded, "the core has since folded all its deltas into other generations")
+        served = {*base.state.lost_generations, release.released if is_released else 0}
+        refolded = [number for number in await list_refolded(replica, base, numbers) if number not in served]
+        reason = "the core has since folded deltas of it again; keep the backup, which may alone have its other deltas"
+        omitted |= dict.fromkeys(refolded, reason)
         numbers = [number for number in numbers if number not in refolded]
         if not is_released:
             failed = {key: ancestor for key, ancestor in state.failed_ancestors.items() if key in numbers}
             history = tuple(item for item in state.history if item.generation in {*numbers, *failed.values()})
             state = replace(state, history=history, failed_ancestors=failed)
         own_state = replace(base.state, release=own)
+        state = merge_shadow_runs(state, [own_state])
         newest = state if is_released else own_state
         base = base.replace_state(merge_states(own_state, [state], newest, base.build_graph()))
         base = await adopt_state(context, replica, base, backup, numbers)
@@ -160,27 +208,6 @@ class BackupService:
         else:
             await replica.commit_snapshot(base.replace_state(base.state.update_release()))
         return RestoreProgress([number for number in numbers if number not in omitted], omitted=omitted)
-
-    async def _list_refolded(self, base: Snapshot, numbers: list[int]) -> list[int]:
-        """Return those of `numbers` whose deltas are all in branches that do not extend them.
-
-        Hubs submit the deltas of a final fold again once its only holders have been excluded and removed.
-        """
-        graph, folded = base.build_graph(), Ledger()
-        tips = [*base.state.release.branch_tips, *base.state.release.pending_folds]
-        for tip in (graph.manifests[number] for number in tips):
-            if not tip.has_superset_ledger:
-                folded = folded.merge_ledger(await self._replica.read_ledger(base, tip))
-        refolded = []
-        for manifest in map(graph.manifests.__getitem__, numbers):
-            source = graph.manifests.get(manifest.weights_source)
-            parent = graph.manifests.get(source.weights_parent) if source else None
-            if not (parent and (ref := manifest.exact_ledger)) or ref == parent.ledger:
-                continue  # It adds no delta.
-            is_contained = any(graph.may_contain(tip, manifest) for tip in tips)
-            if not is_contained and folded.lists_all_deltas(await self._replica.load_ledger(ref, manifest.number)):
-                refolded.append(manifest.number)
-        return refolded
 
 
 def _has_newer_models(backup: Release, own: Release, state: CoreState) -> bool:

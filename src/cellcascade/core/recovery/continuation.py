@@ -83,6 +83,8 @@ async def continue_release(
         interrupted_baseline=state.next_generation if released and is_stage_open else None,
         lost_generations=list_lost_generations(newest, released, interrupted),
     )
+    if released == newest.release.released and interrupted in (None, *state.retained):  # Their effects are in force.
+        state = replace(state, requests=tuple(dict((*state.requests, *newest.requests)).items()))
     if released:
         lost_rollback = find_lost_rollback(base, own.released, released)
         await commit_rollback(replica, base.replace_state(state), released, cause, lost_rollback=lost_rollback)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-from dataclasses import dataclass
 from enum import Enum
 
 from cellcascade.core.audit import log_command
@@ -11,7 +10,7 @@ from cellcascade.core.polling import repeat_step
 from cellcascade.core.quorum.client import QuorumClient
 from cellcascade.core.quorum.writer import QuorumWriter
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
-from cellcascade.core.recovery.hub_recovery import HubRecovery
+from cellcascade.core.recovery.hub_recovery import Attempt, HubRecovery
 from cellcascade.core.recovery.survey import Survey
 from cellcascade.core.store.etcd.membership import GET_MEMBER_STATUS, Running
 from cellcascade.core.store.leadership import Leadership
@@ -27,7 +26,6 @@ from cellcascade.generation.quorum import (
     Promise,
     Records,
     StoreRequest,
-    has_recovery_quorum,
     list_members,
 )
 from cellcascade.generation.recovery_messages import (
@@ -47,6 +45,7 @@ REPLACED_CONDITION = "core_replaced"
 GRACE_POLL_COUNT = 3
 """With a quorum, the survey waits this many poll intervals for the other machines, which may hold a newer release."""
 NEW_FLEET_GRACE_S = 10.0
+UNLISTED_CALL_TIMEOUT_S = 60.0
 
 
 class Phase(Enum):
@@ -60,16 +59,6 @@ class Phase(Enum):
     """The core holds the models of the merged state."""
     CLAIM = "claiming generation numbers"
     """The quorum has stored the new epoch, and the core has committed the merged state in it."""
-
-
-@dataclass
-class _Attempt:
-    """The attempts to recover from one version of the state share a promise and an epoch, so they use one block."""
-
-    base_version: int
-    promise: Promise
-    epoch: int = 0
-    is_forced: bool = False
 
 
 class RecoveryCoordinator:
@@ -91,12 +80,13 @@ class RecoveryCoordinator:
         self._client = client
         self._writer = writer
         self._keyring = keyring
-        self._attempt = _Attempt(-1, Promise())
+        self._attempt = Attempt(-1, Promise())
         self._last_error = ""
         self._excluded_ids: set[str] = set()
         """The hubs that an operator has excluded from the open recovery."""
         self._required_number = 0
         """A number of a backup, above which the core must continue."""
+        self._backup_sequence = 0
         self._has_newer_hub = False
         self._quorum_since_s = self._first_command_s = math.inf
         self._replaced_epoch = 0
@@ -120,6 +110,7 @@ class RecoveryCoordinator:
         state = self._replica.snapshot.state
         if release.sequence > state.release.sequence or release.head >= state.next_generation:
             self._required_number = max(self._required_number, epochs.find_highest_number([release]))
+            self._backup_sequence = max(self._backup_sequence, release.sequence)
             raise RetryLaterError("the core needs a recovery quorum of hubs to continue above the backup's numbers")
 
     async def _check_state(self) -> None:
@@ -196,6 +187,13 @@ class RecoveryCoordinator:
                 f"the core's settings lack {', '.join(sorted(context.unlisted_hub_ids))}, which may hold a newer "
                 "generation; run `cellcascade fleet push`, or copy the current fleet file to the core nodes"
             )
+        # Without a readable quorum, only the fleet file says which hubs may know more, and it may be old too.
+        trusts_fleet_file = bool(survey.highest.sequence) and not (survey.has_readable_quorum() or self._excluded_ids)
+        if trusts_fleet_file and (machine_ids := self._list_unlisted_callers()):
+            return (
+                f"the core's settings lack {', '.join(machine_ids)}, whose hubs may hold newer commands; run "
+                "`cellcascade fleet push`, or stop those machines if they have been removed"
+            )
         if survey.is_new_fleet() and now_s > self._first_command_s + NEW_FLEET_GRACE_S:
             self._excluded_ids.update(survey.list_awaited_hubs())
         if not survey.is_sufficient(survey.coverage):
@@ -216,9 +214,14 @@ class RecoveryCoordinator:
             )
         self._quorum_since_s = min(self._quorum_since_s, now_s)
         start_s = self._quorum_since_s + GRACE_POLL_COUNT * context.fleet.distribution.poll_interval_s
-        if survey.answers.keys() >= context.fleet.machines_by_id.keys():
+        if survey.answers.keys() >= context.fleet.machines_by_id.keys() and not trusts_fleet_file:
             start_s = -math.inf
         return Phase.SURVEY.value + self._last_error if now_s < start_s else None
+
+    def _list_unlisted_callers(self) -> list[str]:
+        context, min_time_s = self._context, asyncio.get_running_loop().time() - UNLISTED_CALL_TIMEOUT_S
+        recent_ids = {key for key, time_s in context.unlisted_call_times_s.items() if time_s > min_time_s}
+        return sorted(recent_ids - context.fleet.machines_by_id.keys())
 
     async def _find_absent_node(self, base: Snapshot) -> str | None:
         """Return a core node that has not offered its checkpoint. It may hold what hubs do not, such as pins."""
@@ -239,7 +242,7 @@ class RecoveryCoordinator:
     async def _recover_state(self, base: Snapshot, survey: Survey) -> None:
         context = self._context
         if self._attempt.base_version != base.record.version or self._attempt.promise < survey.records.promise:
-            self._attempt = _Attempt(base.record.version, await self._select_promise(base, survey))
+            self._attempt = Attempt(base.record.version, await self._select_promise(base, survey))
         attempt = self._attempt
 
         self._enter_phase(Phase.FENCE)
@@ -250,10 +253,12 @@ class RecoveryCoordinator:
         if survey.revocations_version > context.revocations_version:
             raise RetryLaterError("the fence has revealed newer revocations")
         highest_number = max(survey.find_highest_number(attempt.epoch), self._required_number)
-        if self._may_miss_epochs(survey, attempt.epoch) and not (attempt.is_forced and attempt.epoch > highest_number):
-            attempt.epoch, attempt.is_forced = epochs.draw_forced_epoch(highest_number, context.random), True
+        is_drawn = attempt.first_skipped and attempt.epoch > highest_number
+        if self._may_miss_epochs(survey, attempt.epoch) and not is_drawn:
+            attempt.epoch = epochs.draw_forced_epoch(highest_number, context.random)
+            attempt.first_skipped = epochs.select_epoch(max(highest_number, 1))  # No epoch precedes the first.
         elif attempt.epoch <= highest_number:
-            attempt.epoch, attempt.is_forced = epochs.select_epoch(highest_number), False
+            attempt.epoch, attempt.first_skipped = epochs.select_epoch(highest_number), 0
 
         async def claim_epoch() -> None:
             self._enter_phase(Phase.CLAIM)
@@ -264,7 +269,8 @@ class RecoveryCoordinator:
         self._enter_phase(Phase.MERGE)
         fetcher = GenerationFetcher(context, self._transport, self._replica, self._keyring, survey.answers)
         recovery = HubRecovery(context, self._replica, self._keyring, fetcher, survey, claim_epoch)
-        await recovery.recover_state(base, attempt.promise, attempt.epoch)
+        await recovery.recover_state(base, attempt, self._backup_sequence)
+        self._backup_sequence = 0
         self._excluded_ids, self._has_newer_hub, self._first_command_s = set(), False, math.inf
 
     def _may_miss_epochs(self, survey: Survey, own_epoch: int) -> bool:
@@ -272,8 +278,7 @@ class RecoveryCoordinator:
 
         That is so after an exclusion, and if hubs have lost records: they are empty, or a tower or a backup knows more.
         """
-        has_records = all(has_recovery_quorum(hub_ids, survey.coverage.readable_ids) for hub_ids in survey.hub_sets)
-        has_lost_records = bool(survey.highest.head) and not has_records
+        has_lost_records = bool(survey.highest.head) and not survey.has_readable_quorum()
         has_lost_records |= survey.tower_number >= epochs.select_epoch(survey.highest.head)
         return survey.is_forced() or has_lost_records or self._required_number > survey.find_highest_number(own_epoch)
 

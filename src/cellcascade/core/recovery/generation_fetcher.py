@@ -66,6 +66,12 @@ class GenerationFetcher:
             self._check_majorities(set(self._machine_ids) - failed_ids)
         return list(manifests.values())
 
+    async def fetch_ledger(self, manifest: Manifest) -> bool:
+        """Download the ledger and, if a node has it, the receipt. Return whether a node has the ledger."""
+        with contextlib.suppress(UnreadableCopyError):
+            await self._fetch_blobs([manifest.receipt])
+        return await self._fetch_blobs([manifest.ledger])
+
     async def fetch_generation(self, manifest: Manifest, is_retained: bool = False) -> bool:
         """Make the generation complete in the core, and return whether that is possible.
 

@@ -13,7 +13,16 @@ from cellcascade.core.recovery.continuation import (
     list_served_generations,
 )
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
-from cellcascade.core.recovery.merge import COMMAND_FIELDS, complete_release, expand_release, merge_states
+from cellcascade.core.recovery.merge import (
+    COMMAND_FIELDS,
+    MAX_SKIPPED_RANGE_COUNT,
+    UNITED_FIELDS,
+    complete_release,
+    expand_release,
+    merge_shadow_runs,
+    merge_states,
+)
+from cellcascade.core.recovery.second_folds import list_refolded
 from cellcascade.core.recovery.survey import Survey
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
@@ -28,6 +37,17 @@ from cellcascade.node.context import NodeContext
 from cellcascade.storage.watermarked_file import Freshness
 
 _MANIFESTS_PER_REQUEST = 64
+
+
+@dataclasses.dataclass
+class Attempt:
+    """The attempts to recover from one version of the state share a promise and an epoch, so they use one block."""
+
+    base_version: int
+    promise: Promise
+    epoch: int = 0
+    first_skipped: int = 0
+    """If `epoch` is randomly drawn, the lowest one that an unknown core may have claimed."""
 
 
 class HubRecovery:
@@ -50,23 +70,29 @@ class HubRecovery:
         self._claim_epoch = claim_epoch
         self._chain = ManifestChain(keyring)
 
-    async def recover_state(self, stale: Snapshot, promise: Promise, epoch: int) -> None:
-        """Continue `stale` in `epoch` if it has the newest models. Otherwise continue from the release that has."""
-        survey, log = self._survey, self._context.log
+    async def recover_state(self, stale: Snapshot, attempt: Attempt, backup_sequence: int) -> None:
+        """Continue `stale` in a new epoch if it has the newest models. Otherwise continue from the release that has.
+
+        `backup_sequence` is that of a backup whose `restore` waits for this recovery, or 0.
+        """
+        survey, log, epoch = self._survey, self._context.log, attempt.epoch
         base = dataclasses.replace(stale, record=replace(stale.record, freshness=Freshness.CURRENT))
-        own, others = complete_release(stale.state), list(map(expand_release, survey.releases.values()))
+        own, releases = complete_release(stale.state), list(survey.releases.values())
+        others = [expand_release(commands.order_commands_by_time(item, releases)) for item in releases]
+        own = replace(own, release=commands.order_commands_by_time(own.release, releases))
         if stale.is_current:
-            own = replace(own, release=commands.protect_recent_commands(own.release, survey.releases.values()))
+            releases = [state.release for state in others]
+            own = replace(own, release=commands.protect_recent_commands(own.release, releases, backup_sequence))
 
         def compute_rank(state: CoreState) -> tuple[int, bool, int]:
             # A hub that the last recovery excluded can return with the higher numbers of an earlier one.
             is_own = stale.is_current and 1 < own.min_generation == state.release.min_generation
             return commands.get_command_sequence(state.release, commands.MODELS), is_own, state.release.sequence
 
-        newest, release = max((own, *others), key=compute_rank), own.release
+        newest, release = merge_shadow_runs(max((own, *others), key=compute_rank), (own, *others)), own.release
         if newest is own and survey.highest.sequence == release.sequence and await self._is_intact(stale):
             state = merge_states(own, others, newest, stale.build_graph())
-            state = self._enter_epoch(state, promise, epoch, is_intact=True)
+            state = self._enter_epoch(state, attempt, is_intact=True)
             if stale.head:  # A head that is not released yet is not on a lost branch.
                 state = replace(state, recovered_release=replace(release, released=release.head, rollout=None))
                 state = state.update_release(jumps=add_jump(release.jumps, release.head, epoch))
@@ -81,14 +107,17 @@ class HubRecovery:
             is_latest = stale.is_current and survey.highest.sequence == release.sequence
             final = [key for key in extend_chain(self._chain, stale) if is_latest or key not in release.pending_folds]
             state = merge_states(own, others, newest, self._chain.build_graph())
-            state = self._enter_epoch(state, promise, epoch, is_intact=False)
+            state = self._enter_epoch(state, attempt, is_intact=False)
             if newest is not own:  # A lost commit may have published or overridden it.
                 state = replace(state, queued_import=None)
             head, hub_head = await self._rebuild_state(base, state, newest, final), newest.release.head
             log.emit_event("core_state_recovered", "warning", recovered_head=head, hub_head=hub_head, epoch=epoch)
         self._fetcher.unpin_blobs()
 
-    def _enter_epoch(self, state: CoreState, promise: Promise, epoch: int, is_intact: bool) -> CoreState:
+    def _enter_epoch(self, state: CoreState, attempt: Attempt, is_intact: bool) -> CoreState:
+        promise, epoch, skipped = attempt.promise, attempt.epoch, state.release.skipped_ranges
+        if attempt.first_skipped:
+            skipped = (*skipped, (attempt.first_skipped, epoch))[-MAX_SKIPPED_RANGE_COUNT:]
         survey, read_back, unread_ids = self._survey, state.get_read_back(), state.unread_hub_ids
         if survey.is_forced() or not is_intact:
             read_back, unread_ids = _plan_read_back(survey, epoch), tuple(self._context.fleet.hubs_by_id)
@@ -99,6 +128,7 @@ class HubRecovery:
             sequence=epoch * commands.MAX_RELEASES_PER_GENERATION,
             hub_sets=survey.select_hub_sets(),
             read_back=read_back,
+            skipped_ranges=skipped,
         )
         return replace(state, release=release, promise=promise, min_generation=epoch, unread_hub_ids=unread_ids)
 
@@ -145,13 +175,14 @@ class HubRecovery:
                 stored_lineages=newest.stored_lineages,
                 paused=state.paused,  # Without a generation, no later step copies these two.
                 validation_rows=state.validation_rows,
-                **{name: getattr(release, name) for name in (*COMMAND_FIELDS, "hub_sets", "read_back")},
+                **{name: getattr(release, name) for name in (*COMMAND_FIELDS, *UNITED_FIELDS, "hub_sets", "read_back")},
             ),
             retained=(),
             recovered=(),
             recovered_release=replace(newest, released=released, rollout=None),
             lineage_heads={},
             inexact_tips=(),
+            covered_archived_tips=(),
             ledger=None,
         )
         base = Snapshot(stale.record, state, None, {}, {}, Ledger()).add_manifests(
@@ -162,6 +193,12 @@ class HubRecovery:
         candidates = sorted(manifests.keys() & {*named, released, newest.get_shadow()} - set(kept))
         fetched = [number for number in candidates if await self._fetcher.fetch_generation(manifests[number])]
         await self._fetcher.replicate_blobs(stale.record.version)
+        if released and released not in kept:
+            continued = await adopt_generations(context, replica, base, [released])
+            refolded = await list_refolded(replica, continued, [*kept, *fetched])
+            kept, fetched = ([key for key in numbers if key not in refolded] for numbers in (kept, fetched))
+            pending = tuple(key for key in state.release.pending_folds if key in kept)
+            base = base.replace_state(replace(state, release=replace(state.release, pending_folds=pending)))
         base = await adopt_state(context, replica, base, stale, kept)
         base = await adopt_generations(context, replica, base, sorted({*fetched, released} - {0, *base.state.retained}))
         cause = "the core recovered from the hubs"
@@ -207,7 +244,7 @@ def _plan_read_back(survey: Survey, epoch: int) -> ReadBack:
     """Only a quorum's newest release names every final fold. Release 0.4.3 made no fold final."""
     highest = survey.highest
     earlier = highest.read_back or ReadBack(epoch, highest.min_generation)
-    if survey.is_forced() or earlier.is_forced or not highest.hub_sets:
+    if survey.is_forced() or survey.has_unknown_epoch() or earlier.is_forced or not highest.hub_sets:
         return ReadBack(epoch, tips=tuple(sorted({*earlier.tips, *highest.branch_tips})))
     stored = {number for answer in survey.answers.values() for number in answer.generations}
     pending = {*earlier.pending_folds, *highest.pending_folds}

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 from collections.abc import Container, Iterable
+from typing import Literal
 
 from msgspec.structs import replace
 
@@ -14,6 +15,7 @@ from cellcascade.core.recovery.adoption import adopt_generations
 from cellcascade.core.recovery.archived_ledgers import ArchivedLedgers
 from cellcascade.core.recovery.archived_lineages import ArchivedLineages
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
+from cellcascade.core.recovery.second_folds import list_refolded
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
@@ -30,6 +32,9 @@ from cellcascade.node.context import NodeContext
 
 CONDITION_NAME = "reading_generations"
 UNREAD_CONDITION_NAME = "hubs_unread"
+
+_Verdict = Literal["needed", "new deltas", "redundant", "declined", "doubtful base", "refolded base"]
+"""Hubs delete a redundant offer, and keep a declined one. For the last two, the core prefers an archived generation."""
 
 
 class InventoryService:
@@ -50,16 +55,18 @@ class InventoryService:
         self._intake = intake
         self._keyring = keyring
         self._archives = ArchivedLineages(context, transport, router, replica, keyring)
-        self._archived_ledgers = ArchivedLedgers(context, transport, router, replica, keyring)
+        self.archived_tips = ArchivedLedgers(context, transport, router, replica, keyring)
         self._holder_ids: dict[int, set[str]] = {}
         """The machines that have offered each generation that the core needs. They repeat their offers."""
         self._min_generation = 0
         self._min_generation_s = 0.0
-        """Identifies the recovery to which the next two fields belong, and the time at which this site saw it."""
+        """Identifies the recovery to which the next three fields belong, and the time at which this site saw it."""
         self._needed_offers: dict[str, list[int]] = {}
         """For each machine whose last inventory was complete, the generations in it that the core needs."""
         self._redundant_numbers: set[int] = set()
         """The offered folds that have no delta which the core lacks."""
+        self._declined_heads: dict[int, int] = {}
+        """For each declined offer, the head at that time. A later fold may make it redundant."""
         self._missing_lineages: dict[str, set[int]] = {}
         """By machine, the lineages of its deltas of which the core had no generation."""
         router.add_handler(REPORT_INVENTORY, self._handle_inventory)
@@ -67,6 +74,7 @@ class InventoryService:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(repeat_step(self._context, self.archived_tips.mark_tips, "archive_failed"))
             for step in (self._adopt_newest_offer, self._adopt_archived_base, self._update_unread_hubs):
                 tasks.create_task(repeat_step(self._context, step, "generation_adoption_failed"))
 
@@ -81,7 +89,7 @@ class InventoryService:
     def _follow_recovery(self) -> None:
         if (min_generation := self._replica.snapshot.state.min_generation) != self._min_generation:
             self._min_generation, self._min_generation_s = min_generation, asyncio.get_running_loop().time()
-            self._needed_offers, self._redundant_numbers = {}, set()
+            self._needed_offers, self._redundant_numbers, self._declined_heads = {}, set(), {}
 
     async def _update_unread_hubs(self) -> None:
         """Two machines of a hub store each generation for which it has deleted a delta, so any two offer them all.
@@ -111,14 +119,15 @@ class InventoryService:
     async def _finish_read_back(self, base: Snapshot, read_back: ReadBack) -> None:
         """Until a tip has left the core, an archive that cannot be read holds no deltas back."""
         try:
-            archived = await self._archived_ledgers.read_ledger(base, base.state.release.has_archived_tips)
+            archived = await self.archived_tips.read_ledger(base)
         except RetryLaterError as error:
             explanation = f"{error}; hubs hold the deltas from before generation {read_back.end_number}"
             self._context.set_condition(UNREAD_CONDITION_NAME, explanation)
             raise
         if (base := self._replica.snapshot).state.get_read_back() != read_back:  # Another recovery has followed.
             return
-        base = base.replace_state(replace(base.state, unread_hub_ids=()).update_release(read_back=None))
+        state = replace(base.state, unread_hub_ids=(), covered_archived_tips=base.state.release.archived_tips)
+        base = base.replace_state(state.update_release(read_back=None))
         if archived.hubs:
             ledger = await asyncio.to_thread(base.ledger.merge_ledger, archived)
             await self._replica.commit_snapshot(dataclasses.replace(base, ledger=ledger))
@@ -152,14 +161,16 @@ class InventoryService:
         return number not in add_branch_tip(snapshot.state.branch_tips, number, snapshot.build_graph())
 
     def _is_needed(self, snapshot: Snapshot, number: int, is_base: bool) -> bool:
-        """`is_base` tells that deltas wait for the lineage of generation `number`. Any other late fold is void."""
+        """Return whether to examine an offer. `is_base` tells that deltas wait for the lineage of `number`."""
+        if self._declined_heads.get(number) == snapshot.state.release.head:
+            return False
         if number in snapshot.state.list_missing_generations():
             return True
         if is_base or self._is_known(snapshot, number):
             return is_base
         if read_back := snapshot.state.get_read_back():
             return number >= read_back.first_number or number in (*read_back.tips, *read_back.pending_folds)
-        return snapshot.head is None
+        return True  # A recovery that counted old images, or missed a forced epoch, has not read every final fold.
 
     async def _handle_inventory(self, peer: Peer, inventory: Inventory) -> InventoryStatus:
         self._leadership.check_can_commit()
@@ -174,7 +185,7 @@ class InventoryService:
         missing_lineages = self._missing_lineages[peer.node_id] = set(inventory.lineages) - heads.keys()
         awaited = self._list_awaited_lineages()
         needed = [key for key, lineage in offers.items() if self._is_needed(snapshot, key, lineage in awaited)]
-        known = [key for key in offers if self._is_known(snapshot, key) or not (read_back or key in needed)]
+        known = [key for key in offers if self._is_known(snapshot, key)]
         for number in needed:
             self._holder_ids.setdefault(number, set()).add(peer.node_id)
         self._needed_offers[peer.node_id] = needed
@@ -203,10 +214,13 @@ class InventoryService:
             self._holder_ids or self._replica.snapshot.state.get_read_back()
         )
         if is_idle and (lineages := sorted(self._list_awaited_lineages())):
-            lineage = self._context.random.choice(lineages)  # One that the archives lack must not block the others.
-            signed, archive = await self._archives.find_generation(lineage)
-            fetcher = GenerationFetcher(self._context, self._transport, self._replica, self._keyring, (), archive)
-            await self._read_generation(fetcher, verify_record(signed, Manifest, self._keyring).number, [signed])
+            # One that the archives lack must not block the others.
+            await self._read_archived_base(self._context.random.choice(lineages))
+
+    async def _read_archived_base(self, lineage: int) -> None:
+        signed, archive = await self._archives.find_generation(lineage)
+        fetcher = GenerationFetcher(self._context, self._transport, self._replica, self._keyring, (), archive)
+        await self._read_generation(fetcher, verify_record(signed, Manifest, self._keyring), [signed])
 
     async def _adopt_newest_offer(self) -> None:
         self._context.set_condition(CONDITION_NAME, None)
@@ -228,43 +242,84 @@ class InventoryService:
             self._holder_ids.pop(number, None)
 
     async def _adopt_generation(self, number: int, machine_ids: list[str]) -> None:
-        fetcher = GenerationFetcher(self._context, self._transport, self._replica, self._keyring, machine_ids)
-        await self._read_generation(fetcher, number, await fetcher.fetch_manifests(machine_ids, number, 1))
-
-    async def _read_generation(self, fetcher: GenerationFetcher, number: int, manifests: list[Signed]) -> None:
-        context, replica = self._context, self._replica
+        """Decide from the ledger of the offered generation `number` whether to download its models."""
+        replica = self._replica
+        fetcher = GenerationFetcher(self._context, self._transport, replica, self._keyring, machine_ids)
+        manifests = await fetcher.fetch_manifests(machine_ids, number, 1)
         manifest = replica.snapshot.add_manifests(manifests).manifests.get(number)
-        if manifest is None or not await fetcher.fetch_generation(manifest):
+        if manifest is None or not await fetcher.fetch_ledger(manifest):
+            raise RetryLaterError(f"the nodes that offer generation {number} did not return its ledger")
+        base = (await replica.read_snapshot()).add_manifests(manifests)
+        verdict = await self._examine_generation(base, manifest)
+        if verdict in ("doubtful base", "refolded base"):
+            try:
+                await self._read_archived_base(manifest.lineage)
+                return
+            except RetryLaterError:
+                if verdict == "refolded base" and not self._context.fleet.release.expire_branches:
+                    raise
+        if verdict in ("redundant", "declined"):
+            self._record_verdict(base, number, verdict)
+            fetcher.unpin_blobs()
+        else:
+            await self._read_generation(fetcher, manifest, manifests, verdict)
+
+    async def _examine_generation(self, base: Snapshot, manifest: Manifest) -> _Verdict:
+        state, number, read_back = base.state, manifest.number, base.state.get_read_back()
+        is_base = base.lacks_lineage_tip(number) or (
+            manifest.lineage not in base.find_lineage_heads()
+            and bool(read_back or base.head is None or manifest.lineage in self._list_awaited_lineages())
+        )
+        ledger = await self._replica.load_ledger(manifest.ledger, number) if manifest.ledger else base.ledger
+        manifests = base.build_graph().manifests
+        is_ledger_exact = not any(manifests[key].has_superset_ledger for key in state.retained)
+        has_new_deltas = not (is_ledger_exact and base.ledger.lists_all_deltas(ledger))
+        adopted: _Verdict = "new deltas" if has_new_deltas else "needed"
+        is_missing, is_late = number in state.list_missing_generations(), base.head is not None and not read_back
+        # Only its manifest, which is not committed, may show that a branch tip contains it.
+        is_redundant = self._is_known(base, number) or ((is_late or manifest.kind == "learned") and not has_new_deltas)
+        if is_redundant and not (is_base or is_missing):
+            return "redundant"
+        if number in (*state.lost_generations, state.interrupted_import, *(read_back.tips if read_back else ())):
+            return adopted
+        if is_ledger_exact and await list_refolded(self._replica, base, [number]):
+            return "refolded base" if is_base and is_late else "declined"
+        if is_late and not (is_missing or state.has_retained(number) or base.ledger.lacks_any_delta(ledger)):
+            # It may be a void fold whose second fold is archived, or whose IDs the ledger has forgotten.
+            return "doubtful base" if is_base else "declined"
+        return adopted
+
+    def _record_verdict(self, base: Snapshot, number: int, verdict: _Verdict) -> None:
+        if base.state.min_generation != self._min_generation:
+            return
+        if verdict == "redundant":
+            self._redundant_numbers.add(number)
+            return
+        if number not in self._declined_heads:
+            self._context.log.emit_event("generation_declined", "warning", generation=number)
+        self._declined_heads[number] = base.state.release.head
+
+    async def _read_generation(
+        self, fetcher: GenerationFetcher, manifest: Manifest, manifests: list[Signed], verdict: _Verdict | None = None
+    ) -> None:
+        """`verdict` is that of an offer before the download. An archive has only final folds, which need none."""
+        context, replica, number = self._context, self._replica, manifest.number
+        if not await fetcher.fetch_generation(manifest):
             raise RetryLaterError(f"the nodes that offer generation {number} did not return it")
         base = (await replica.read_snapshot()).add_manifests(manifests)
+        current = await self._examine_generation(base, manifest)
+        if verdict and current != verdict:
+            raise RetryLaterError(f"a commit has changed whether the core needs generation {number}")
+        await fetcher.replicate_blobs(base.record.version)
+        self._leadership.check_can_commit()
         is_base = base.lacks_lineage_tip(number) or manifest.lineage not in base.find_lineage_heads()
-        ledger = await replica.load_ledger(manifest.ledger, number) if manifest.ledger else base.ledger
-        manifests_by_number = base.build_graph().manifests
-        is_ledger_exact = not any(manifests_by_number[key].has_superset_ledger for key in base.state.retained)
-        has_new_deltas = not (is_ledger_exact and base.ledger.lists_all_deltas(ledger))
-        if has_new_deltas and is_ledger_exact and _may_be_void(base.state, number):
-            has_new_deltas = not await self._is_refolded(base, manifest)
-        # Only its manifest, which is not committed, may show that a branch tip contains it.
-        is_redundant = self._is_known(base, number) or (manifest.kind == "learned" and not has_new_deltas)
-        if is_redundant and not (is_base or number in base.state.list_missing_generations()):
-            if base.state.min_generation == self._min_generation:
-                self._redundant_numbers.add(number)
-        else:
-            await fetcher.replicate_blobs(base.record.version)
-            self._leadership.check_can_commit()
-            if self._is_needed(base, number, is_base):
-                base = await adopt_generations(context, replica, base, [number])
-                if has_new_deltas:  # Perhaps only this hub stores it.
-                    pending = (*base.state.release.pending_folds, number)
-                    base = base.replace_state(base.state.update_release(pending_folds=pending))
-                await replica.commit_snapshot(base)
+        if self._is_needed(base, number, is_base):
+            base = await adopt_generations(context, replica, base, [number])
+            if current in ("new deltas", "refolded base"):  # Perhaps only this hub stores it.
+                pending = (*base.state.release.pending_folds, number)
+                base = base.replace_state(base.state.update_release(pending_folds=pending))
+            await replica.commit_snapshot(base)
         fetcher.unpin_blobs()
-
-    async def _is_refolded(self, base: Snapshot, manifest: Manifest) -> bool:
-        """A void fold's other deltas are in later folds too, or hubs still hold them."""
-        if await self._replica.blobs.list_missing([manifest.receipt]):
-            return False
-        return any(entry.id in base.ledger for entry in (await self._replica.read_receipt(manifest)).entries)
 
 
 def _may_be_void(state: CoreState, number: int) -> bool:

@@ -18,6 +18,8 @@ from cellcascade.generation.recovery_record import RecoveryRecord
 
 RETURNED_CAUSE = "returned by a hub or a backup"
 """Marks a record that the core has made up for a generation whose own record is lost."""
+MAX_ARCHIVED_TIP_COUNT = 32
+MAX_SKIPPED_RANGE_COUNT = 4
 COMMAND_FIELDS = (
     "pinned",
     "recovery",
@@ -25,7 +27,12 @@ COMMAND_FIELDS = (
     "moves_version",
     "has_archived_tips",
     "validation_schema",
+    "command_times_ms",
 )
+UNITED_FIELDS = {"archived_tips": MAX_ARCHIVED_TIP_COUNT, "skipped_ranges": MAX_SKIPPED_RANGE_COUNT}
+"""A merge keeps this many of the last entries of all releases."""
+_SHADOW_SUBJECTS = (commands.SHADOW, commands.MODELS)
+"""A command on either can end a shadow run."""
 
 
 def expand_release(release: Release) -> CoreState:
@@ -33,6 +40,7 @@ def expand_release(release: Release) -> CoreState:
     recovery = release.recovery or RecoveryRecord()
     return CoreState(
         release=release,
+        requests=release.requests,
         trial_baseline=recovery.trial_baseline,
         unvalidated_imports=dict(recovery.unvalidated_imports),
         inactive_validations=recovery.inactive_validations,
@@ -64,9 +72,13 @@ def merge_states(own: CoreState, others: Sequence[CoreState], newest: CoreState,
         failed |= state.failed_ancestors
         unknown = _list_unknown_validations(state.unvalidated_imports, newest, graph.manifests)
         inactive |= {*state.inactive_validations, *unknown}.difference(newest.released_generations)
+    fields = {name: getattr(release, name) for name in COMMAND_FIELDS}
+    for name, count in UNITED_FIELDS.items():
+        items = {item for state in (own, *others) for item in getattr(state.release, name)}
+        fields[name] = tuple(sorted(items)[-count:])
     return replace(
         own,
-        release=replace(own.release, **{name: getattr(release, name) for name in COMMAND_FIELDS}),
+        release=replace(own.release, **fields),
         paused=release.paused,
         validation_rows=release.validation_rows,
         history=_merge_records(earlier, newest, graph),
@@ -74,6 +86,17 @@ def merge_states(own: CoreState, others: Sequence[CoreState], newest: CoreState,
         suspect_ancestors=extend_suspects(suspects | newest.suspect_ancestors, graph.manifests),
         inactive_validations=tuple(sorted(inactive)),
     )
+
+
+def merge_shadow_runs(newest: CoreState, states: Iterable[CoreState]) -> CoreState:
+    """Return `newest`, whose models the core continues, with any later start or end of a shadow run in `states`."""
+    get_sequence, release = commands.get_command_sequence, newest.release
+    last = max((state.release for state in states), key=lambda item: get_sequence(item, commands.SHADOW))
+    is_later = all(get_sequence(last, commands.SHADOW) > get_sequence(release, key) for key in _SHADOW_SUBJECTS)
+    has_open_waves = newest.interrupted_import or release.staged or release.canary
+    if not is_later or has_open_waves or last.get_shadow() == release.get_shadow():
+        return newest
+    return replace(newest, release=replace(release, rollout=last.rollout if last.get_shadow() else None))
 
 
 def _merge_records(

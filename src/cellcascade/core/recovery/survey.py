@@ -14,6 +14,7 @@ from cellcascade.generation.quorum import (
     Coverage,
     Records,
     get_hub_sets,
+    has_recovery_quorum,
     list_members,
     merge_records,
 )
@@ -77,6 +78,14 @@ class Survey:
     def is_forced(self) -> bool:
         """Return whether hubs that have not answered may hold something that an earlier core has confirmed."""
         return not self._has_quorum(self.coverage)
+
+    def has_readable_quorum(self) -> bool:
+        """Return whether the hubs that have kept their records are a recovery quorum."""
+        return all(has_recovery_quorum(hub_ids, self.coverage.readable_ids) for hub_ids in self.hub_sets)
+
+    def has_unknown_epoch(self) -> bool:
+        """Return whether a tower has seen an epoch that only absent hubs have recorded, as after `exclude`."""
+        return self.tower_number >= epochs.select_epoch(max(self.highest.head, self.records.epoch))
 
     def is_complete(self) -> bool:
         """Return whether every machine has answered, and no hub has lost its records."""

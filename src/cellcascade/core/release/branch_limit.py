@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cellcascade.core.policy.branches import list_contained_tips
 from cellcascade.core.polling import repeat_step
+from cellcascade.core.recovery.merge import MAX_ARCHIVED_TIP_COUNT
 from cellcascade.core.store.archive_reader import TIP_DIRECTORY, list_archived_files
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger, decode_ledger
@@ -18,7 +19,7 @@ from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.delta.id_set import get_boot_key
 from cellcascade.delta.records import DeltaId
 from cellcascade.errors import DECODE_ERRORS, InputError
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import EMPTY_LEDGER, Manifest
 from cellcascade.generation.signing import compute_manifest_hash, decode_signed
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.node.context import NodeContext
@@ -132,7 +133,11 @@ async def _remove_tip(context: NodeContext, replica: Replica, base: Snapshot) ->
     if not (is_archived or context.fleet.release.expire_branches):
         return False
     base = base.replace_branch_tips([tip for tip in base.state.branch_tips if tip != number])
-    state = base.state.update_release(has_archived_tips=is_archived or base.state.release.has_archived_tips)
+    state = base.state.update_release()
+    if is_archived and base.manifests[number].exact_ledger not in (None, EMPTY_LEDGER):
+        tips = (*(tip for tip in state.release.archived_tips if tip != number), number)[-MAX_ARCHIVED_TIP_COUNT:]
+        covered = tuple(tip for tip in tips if tip == number or tip in state.covered_archived_tips)
+        state = replace(state, covered_archived_tips=covered).update_release(archived_tips=tips)
     if is_archived:  # Logged first, because the process may end just after the commit.
         context.log.emit_event("branch_archived", generation=number)
     else:

@@ -8,6 +8,7 @@ from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest, Signed
 from cellcascade.generation.messages import BlobChunk, BlobPart, BlobRequest
 from cellcascade.generation.operator_messages import READ_ARCHIVED_BLOB, READ_ARCHIVED_MANIFEST
+from cellcascade.generation.recovery_messages import READ_SIGNED_MANIFEST
 from cellcascade.generation.signing import compute_manifest_hash, decode_signed, verify_record
 from cellcascade.generation.transfer import PeerSource
 from cellcascade.link.identity.keyring import Keyring
@@ -58,10 +59,14 @@ def read_archived_manifest(archive: Disk, keyring: Keyring, snapshot: Snapshot, 
 def add_archive_handlers(context: NodeContext, router: Router, replica: Replica, keyring: Keyring) -> None:
     """Each site serves its own archive, whether it leads or not. The caller verifies the hash of each blob."""
 
-    async def read_manifest(peer: Peer, number: int) -> Manifest:
+    async def read_signed_manifest(peer: Peer, number: int) -> Signed:
         archive, snapshot = get_archive(context), await replica.read_snapshot()
-        return (await asyncio.to_thread(read_archived_manifest, archive, keyring, snapshot, number))[0]
+        return (await asyncio.to_thread(read_archived_manifest, archive, keyring, snapshot, number))[1]
 
+    async def read_manifest(peer: Peer, number: int) -> Manifest:
+        return verify_record(await read_signed_manifest(peer, number), Manifest, keyring)
+
+    router.add_handler(READ_SIGNED_MANIFEST, read_signed_manifest)
     router.add_handler(READ_ARCHIVED_MANIFEST, read_manifest)
     router.add_handler(READ_ARCHIVED_BLOB, lambda _, request: _read_chunk(context, request))
 

@@ -54,6 +54,11 @@ class Ledger(msgspec.Struct, frozen=True, dict=True):
                 return False
         return True
 
+    def lacks_any_delta(self, other: "Ledger") -> bool:
+        """Return whether `other` lists a delta that this ledger has never listed. A forgotten ID does not count."""
+        horizons = Ledger({hub_id: DeltaIdSet(horizon=ids.horizon) for hub_id, ids in self.hubs.items()})
+        return not self.lists_all_deltas(other.merge_ledger(horizons))
+
     def add_generation(
         self, number: int, entries: Collection[ReceiptEntry], horizons: Mapping[str, int], hub_ids: Iterable[str]
     ) -> "Ledger":

@@ -29,6 +29,7 @@ from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.core.store.state_codec import compute_max_detailed_bytes, decode_state, encode_state, limit_history
 from cellcascade.delta.records import Receipt
 from cellcascade.errors import InputError
+from cellcascade.generation import commands
 from cellcascade.generation.epochs import count_remaining_numbers
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.generation.manifest import (
@@ -221,6 +222,9 @@ class Replica:
         for number in base.expired_tips:  # Logged first, because the process may end just after the commit.
             self._context.log.emit_event("branch_expired", generation=number, kept=state.release.branch_tips)
         previous = self.snapshot.state
+        if state.min_generation == previous.min_generation:  # A recovery only repeats commands.
+            now_ms = int(1000 * self._context.get_unix_time_s())
+            state = replace(state, release=commands.record_command_times(state.release, previous.release, now_ms))
         state = derive_verdicts(state, base.build_graph())
         state = replace(state, history=limit_history(state.history, compute_max_detailed_bytes(self._context.fleet)))
         record = await self._store.swap_record("state", base.record, encode_state(state))
@@ -377,7 +381,8 @@ class Replica:
             state.add_generation(manifest, record, fleet.release, base.list_fold_bases())
         )
         if successor.request_id is not None:
-            state = state.add_request(successor.request_id)
+            subject = commands.SHADOW if state.release.get_shadow() == number else commands.MODELS
+            state = state.add_request(successor.request_id, subject)
         state = replace(state, samples=None if successor.samples is None else compute_blob_ref(successor.samples))
         contents = (receipt_data, ledger_data, successor.tower_patch, successor.hub_patch, successor.samples)
         snapshot = dataclasses.replace(base, state=state, ledger=core_ledger)

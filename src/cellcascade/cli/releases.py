@@ -3,6 +3,7 @@
 from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Annotated, Any
 
+import msgspec
 import typer
 
 from cellcascade.cli.comparison import format_figure
@@ -172,6 +173,7 @@ def _describe_generation(generation: GenerationInfo, release: Release) -> dict[s
         "cause": record and record.cause,
         "verdict": record and record.verdict,
         "reason": record and record.reason,
+        "waves": [msgspec.structs.asdict(wave) for wave in record.waves] if record else [],
         "comparison": record and record.comparison and record.comparison.describe_fields(),
         **{f"{model}_quality": quality for model, quality in qualities.items()},
     }

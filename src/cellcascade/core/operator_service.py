@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from cellcascade.core.audit import log_command
 from cellcascade.core.folding.batch_intake import BatchIntake
+from cellcascade.core.release.admission import Admission, Command, Operator, has_served
 from cellcascade.core.release.branch_limit import find_branch_state
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.rollback import (
@@ -59,6 +60,7 @@ class OperatorService:
         self._intake = intake
         self._releaser = releaser
         self._keyring = keyring
+        self._admission = Admission(context, replica)
         self._rollback_lock = asyncio.Lock()
         self._archive_search_lock = asyncio.Lock()
         self._rollback_errors: dict[str, list[str]] = {}
@@ -156,6 +158,10 @@ class OperatorService:
             target: int | StoredGeneration = number
             if number not in base.state.retained:
                 target = await load_archived_generation(self._context, self._keyring, base, number)
+            if not has_served(base.state, number):
+                manifest, pair = (base.manifests[target], None) if isinstance(target, int) else target[:2]
+                command = Command(Operator(peer.node_id, peer.certificate_ids), stored=manifest)
+                await self._admission.admit_models(base, command, pair)
             log_command(self._context.log, peer.node_id, "rollback", "started", to=number)
             base = base.replace_state(self._releaser.add_current_scores(base.state))
             cause = OPERATOR_ROLLBACK_PREFIX + peer.node_id

@@ -2,10 +2,9 @@
 
 import asyncio
 
-from msgspec.structs import replace
-
 from cellcascade.core.audit import log_command
 from cellcascade.core.policy.state import CoreState
+from cellcascade.core.release.admission import Admission, Command, Operator, check_command
 from cellcascade.core.release.importer import LONG_POLL_S, Importer
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.waves import add_wave
@@ -13,6 +12,7 @@ from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.errors import InputError
+from cellcascade.generation import commands
 from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.operator_messages import PromoteRequest, PublishProgress, PublishRequest, RolloutPlan
 from cellcascade.generation.rollout import Rollout
@@ -35,6 +35,7 @@ class RolloutService:
         self._leadership = leadership
         self._importer = importer
         self._releaser = releaser
+        self._admission = Admission(context, replica)
         self._waiting_id = ""
         router.add_handler(messages.PROMOTE, self._promote_import)
         router.add_handler(messages.END_SHADOW, self._end_shadow_run)
@@ -46,6 +47,12 @@ class RolloutService:
         return snapshot
 
     async def _promote_import(self, peer: Peer, request: PromoteRequest) -> PublishProgress:
+        progress = await self._advance_rollout(peer, request)
+        if progress.generation:  # Also for a repeated request, because the committing process may have ended.
+            self._log_command(peer, "promote", progress.generation, request.selector)
+        return progress
+
+    async def _advance_rollout(self, peer: Peer, request: PromoteRequest) -> PublishProgress:
         """Commit nothing until the last wave has passed. The caller repeats its request."""
         base = await self._read_snapshot()
         if generation := base.state.get_request_result(request.request_id):
@@ -55,8 +62,9 @@ class RolloutService:
             return await self._start_trial(peer, request, base, rollout.generation)
         if not rollout.is_held:
             raise InputError(f"generation {rollout.generation} is not held; its trial continues by itself")
-        if base.state.paused:
-            raise InputError("releases are paused; run `cellcascade resume` first")
+        operator = Operator(peer.node_id, peer.certificate_ids)
+        command = Command(operator, stored=base.manifests.get(rollout.generation), is_promotion=True)
+        check_command(base.state, self._context.fleet, command)
         if request.is_held and not request.selector:
             raise InputError(f"generation {rollout.generation} is held already; name the towers of the next wave")
         if not (rollout.has_passed and base.state.release.canary == rollout.generation):
@@ -65,13 +73,13 @@ class RolloutService:
             self._waiting_id = request.request_id
             await asyncio.sleep(LONG_POLL_S)
             return PublishProgress()
+        await self._admission.admit_models(base, command)
         if request.selector:
             wider = await asyncio.to_thread(add_wave, rollout, request.selector, self._context.fleet)
             state = base.state.update_release(rollout=wider)
         else:
             state = base.state.release_head(rollout.generation, is_trial_enforced=True)
         await self._replica.commit_release(base, state.add_request(request.request_id))
-        self._log_command(peer, "promote", rollout.generation, request.selector)
         return PublishProgress(rollout.generation)
 
     async def _start_trial(self, peer: Peer, request: PromoteRequest, base: Snapshot, number: int) -> PublishProgress:
@@ -82,26 +90,23 @@ class RolloutService:
             manifest.tower.spec,
             manifest.hub.spec,
             manifest.gates,
-            skip_validation=True,  # The shadow's import was validated. The deferred validation checks this one.
+            skip_validation=manifest.provenance.trusted_rows_hash is None,
             skip_canary=False,
             label=manifest.provenance.label,
             plan=RolloutPlan(request.selector, is_held=True) if request.selector or request.is_held else None,
             promoted_shadow=number,
         )
-        progress = await self._importer.handle_publish(peer, publication)
-        if progress.generation:
-            self._log_command(peer, "promote", progress.generation, request.selector)
-        return progress
+        return await self._importer.handle_publish(peer, publication)
 
     async def _end_shadow_run(self, peer: Peer, request: messages.EndShadowRequest) -> Empty:
         base = await self._read_snapshot()
-        if base.state.get_request_result(request.request_id) is None:
+        if base.state.get_request_result(request.request_id) is not None:
+            log_command(self._context.log, peer.node_id, "rollback --shadow")
+        else:
             if not (number := base.state.release.get_shadow()):
                 raise InputError("no shadow run is in progress")
             state = self._releaser.add_current_scores(base.state).update_release(rollout=None)
-            # Unlike other commands on the models, this one leaves what a recovery still awaits.
-            awaited = {name: getattr(state, name) for name in ("interrupted_import", "lost_generations")}
-            await self._replica.commit_state(base, replace(state.add_request(request.request_id), **awaited))
+            await self._replica.commit_state(base, state.add_request(request.request_id, commands.SHADOW))
             self._log_command(peer, "rollback --shadow", number)
         return Empty()
 

@@ -18,8 +18,8 @@ Verdict = Literal["in_trial", "healthy", "unverified", "unhealthy", "rejected", 
 `unverified`: released, and replaced before its trial had enough evidence.
 `unhealthy`: failed its trial, but stayed released because an operator chose it or nothing preceded it.
 `rejected`: failed validation or its trial, and was rolled back automatically.
-`withheld`: committed and never released, without a fault being found.
-`rolled_back`: discarded by the rollback of an operator, or together with a rejected generation.
+`withheld`: committed and never released to all towers, without a fault being found.
+`rolled_back`: served, and discarded by the rollback of an operator or together with a rejected generation.
 `replaced`: the core lost it, continued without it, and later got it back from a hub or a backup.
 """
 
@@ -63,6 +63,14 @@ class ShadowResult(msgspec.Struct, frozen=True):
         return lines
 
 
+class WaveRecord(msgspec.Struct, frozen=True):
+    selector: str
+    """Empty for the core's own choice of canaries, and `*` for all remaining towers."""
+    tower_count: int | None
+    """None for `*`."""
+    result: Literal["started", "passed", "failed"]
+
+
 class ReleaseRecord(msgspec.Struct, frozen=True, kw_only=True):
     generation: int
     timestamp_seconds: float
@@ -87,6 +95,8 @@ class ReleaseRecord(msgspec.Struct, frozen=True, kw_only=True):
     escalation_costs: Comparisons = ()
     """The paired costs of those two, which give the sampling error of the saving."""
     shadow: ShadowResult | None = None
+    waves: tuple[WaveRecord, ...] = ()
+    """Of an import whose towers an operator has chosen."""
 
     def summarize_quality(self) -> dict[str, Quality | None]:
         return {model: summarize_scores(getattr(self, f"{model}_scores")) for model in SCORED_MODELS}

@@ -29,6 +29,8 @@ class Provenance(msgspec.Struct, frozen=True, array_like=True):
     """In the order of PARTS. Empty in the manifests of release 0.4, whose lineage is the origin of every part."""
     discarded_ranges: tuple[tuple[int, int], ...] = ()
     """Rollbacks have discarded the generations strictly between the two numbers of each pair."""
+    trusted_rows_hash: str | None = None
+    """Of the trusted rows that the import passed; empty without any. None with `--skip-validation`, and up to 0.5."""
 
     def get_origins(self, lineage: int) -> dict[str, int]:
         return dict.fromkeys(PARTS, lineage) | dict(zip(PARTS, self.origins, strict=False))

@@ -48,6 +48,10 @@ def build_tower_set(member_ids: Collection[str], fleet_ids: Iterable[str]) -> To
     return replace(towers, excluded_hashes=tuple(excluded))
 
 
+def compute_short_hash(tower_id: str) -> int:
+    return _hash_tower_id(tower_id) >> 32
+
+
 def _hash_tower_id(tower_id: str) -> int:
     return int.from_bytes(hashlib.sha256(tower_id.encode()).digest()[:8])
 
@@ -62,6 +66,8 @@ class Wave(msgspec.Struct, frozen=True, array_like=True):
     selector: str
     tower_count: int
     """The towers that it added."""
+    sample_hashes: tuple[int, ...] = ()
+    """The `compute_short_hash` of those that vote for it once a later wave has started. Empty up to release 0.5."""
 
 
 class Rollout(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
@@ -78,12 +84,15 @@ class Rollout(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """Whether the last wave of a held rollout has passed."""
     is_shadow: bool = False
     """If set, `towers` only score the tower model."""
+    earlier_towers: TowerSet = TowerSet()
+    """Of all waves but the last. Only the core reads it. Empty up to release 0.5, so that all waves vote together."""
 
     @property
     def is_complete(self) -> bool:
         return self.waves[-1].selector == ALL_TOWERS
 
+    def add_wave(self, wave: Wave, towers: TowerSet) -> "Rollout":
+        return replace(self, waves=(*self.waves, wave), towers=towers, earlier_towers=self.towers, has_passed=False)
+
     def add_last_wave(self) -> "Rollout":
-        return replace(
-            self, waves=(*self.waves, Wave(ALL_TOWERS, 0)), towers=TowerSet(), is_held=False, has_passed=False
-        )
+        return replace(self.add_wave(Wave(ALL_TOWERS, 0), TowerSet()), is_held=False)

@@ -3,7 +3,7 @@
 import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, StrEnum
 from typing import Any, Generic, TypeVar
 
@@ -67,6 +67,8 @@ class Peer:
     role: Role
     operator_role: OperatorRole = OperatorRole.ADMINISTRATOR
     """It applies only to Role.OPERATOR."""
+    certificate_ids: tuple[str, ...] = field(default=(), compare=False)
+    """The serial, the group serial and the issuer: the entries of a fleet file that can end the certificate's use."""
 
 
 @dataclass(frozen=True)

@@ -126,6 +126,8 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     drifted_inputs: Annotated[tuple[Name, ...], msgspec.Meta(max_length=MAX_DRIFTED_INPUT_COUNT)] = ()
     """The values that the condition `input_drift` describes."""
     shadow: ShadowScores | None = None
+    replayed_time_percent: Unsigned = 0
+    """The time of a model call with `generation`, relative to that with the replay's generation. 0 if unknown."""
 
     def sum_counters(self, names: Iterable[str]) -> int:
         return sum(self.counters[index] for name in names if (index := _COUNTER_INDICES[name]) < len(self.counters))

@@ -114,6 +114,7 @@ class TowerTelemetry:
             scores=self._get_scores(),
             previous_scores=previous_scores,
             replayed_baseline=int(self._context.metrics.get("replayed_baseline", 0)),
+            replayed_time_percent=int(self._context.metrics.get("replayed_time_percent", 0)),
             is_baseline_loading=bool(self._context.metrics.get("baseline_loading")),
             cost_comparisons=self._get_comparisons(),
             shadow=self.get_shadow_scores(),

@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from cellcascade.core.folding import deferred_validation, fold_process
-from cellcascade.core.release import importer
+from cellcascade.core.release import admission, importer
 from cellcascade.core.validation.child_process import run_in_child
 from cellcascade.errors import InputError
 from cellcascade.generation.model_store import save_model
@@ -35,7 +35,7 @@ def use_children(tmp_path, monkeypatch):
         return run_in_child(BlobStore(disk), *arguments)
 
     def patch_core():
-        for module in (deferred_validation, fold_process, importer):
+        for module in (deferred_validation, fold_process, admission):
             monkeypatch.setattr(module, "run_in_child", run_on_copy)
         monkeypatch.setattr(MlpRuntime, "compute_logits", mock.Mock(side_effect=AssertionError))
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from cellcascade.core.release.releaser import TRIAL_FILE
 from cellcascade.errors import InputError
-from cellcascade.generation.history import RolloutProgress, WaveProgress
+from cellcascade.generation.history import RolloutProgress, WaveProgress, WaveRecord
 from cellcascade.generation.operator_messages import GET_STATUS, RolloutPlan
 from cellcascade.link.rpc import RejectedError
 from cellcascade.model.spec import DecisionType
@@ -101,7 +101,9 @@ async def test_small_wave_is_not_outvoted_by_held_canaries(core):
     weak_ids = [min(region - fleet.towers_by_generation[2]) for region in (WEST, EAST, NORTH)]
     fleet.get_behavior = lambda tower_id, content: WEAK if content == 2 and tower_id in weak_ids else HEALTHY
     await core.client.promote_import(f"id={','.join(weak_ids)}")
-    assert (await wait_for_verdict(core)).reason.startswith("on 3 of 3 towers, the low-confidence share")
+    assert (await wait_for_verdict(core)).reason.startswith(
+        f"in the wave id={','.join(weak_ids)}, on 3 of 3 towers, the low-confidence share"
+    )
 
 
 @run_on_regions
@@ -227,7 +229,7 @@ async def test_first_generation_cannot_be_held(core):
 async def test_fleet_with_a_tower_of_the_previous_release_refuses_a_rollout(core, plan):
     ScriptedFleet(core).get_report_changes = lambda tower_id, content: {"fleet_format": 1} if tower_id == "t7" else {}
     await asyncio.sleep(5)
-    with pytest.raises(RejectedError, match=r"upgrade the nodes that run release 0\.4\.3, such as t7"):
+    with pytest.raises(RejectedError, match=r"upgrade the nodes of an earlier release, such as t7"):
         await core.client.publish_models(build_pair(1), plan=plan)
 
 
@@ -242,3 +244,85 @@ async def test_plan_is_not_sent_to_a_core_that_would_ignore_it(core):
     ):
         await core.client.publish_models(build_pair(1), plan=HELD_IN_WEST)
     assert {call.args[1] for call in call_method.call_args_list} == {GET_STATUS}
+
+
+@run_on_regions
+async def test_wave_that_repeats_a_selector_has_only_the_towers_that_it_added(core):
+    await publish_import(core, HELD_IN_WEST, weak_ids={"t1", "t4"})
+    await wait_for_hold(core)
+    fleet = core.network.fleet
+    towers = tuple(
+        replace(item, labels={"region": "west"}) if item.id in ("t1", "t4") else item for item in fleet.towers
+    )
+    for site_id in SITE_IDS:
+        core.nodes[site_id].context.fleet = replace(fleet, towers=towers)
+
+    await core.client.promote_import("region=west")
+
+    record = await wait_for_verdict(core)
+    assert record.waves == (WaveRecord("region=west", 10, "passed"), WaveRecord("region=west", 2, "failed"))
+
+
+@pytest.mark.parametrize("fault", ["wrong labels", "death"])
+@pytest.mark.parametrize("selector", ["", "id=t29"])
+@run_on_regions
+async def test_only_tower_of_the_last_wave_decides_nothing(core, selector, fault):
+    fleet = await publish_import(core, RolloutPlan("id!=t29", is_held=True))
+    await wait_for_hold(core)
+    if fault == "death":
+        fleet.disconnected_ids = {"t29"}
+    fleet.get_behavior = lambda tower_id, content: (
+        Behavior(log_loss=2) if (tower_id, content) == ("t29", 2) else HEALTHY
+    )
+
+    await core.client.promote_import(selector)
+    if selector:
+        await core.client.promote_import()
+
+    assert (await wait_for_verdict(core)).verdict == "healthy"
+
+
+@pytest.mark.parametrize(
+    ("weak_ids", "results", "reason"),
+    [
+        (EAST, ["passed", "failed"], "in the wave region=east, on 10 of 10 towers"),
+        (NORTH, ["passed", "passed", "failed"], "in the wave of all other towers, on 10 of 10 towers"),
+    ],
+)
+@run_on_regions
+async def test_record_keeps_every_wave_and_names_the_failed_one(core, weak_ids, results, reason):
+    await publish_import(core, HELD_IN_WEST, weak_ids)
+    for selector in ("region=east", "")[: len(results) - 1]:
+        await core.client.promote_import(selector)
+
+    record = await wait_for_verdict(core)
+
+    assert [wave.result for wave in record.waves] == results and record.reason.startswith(reason)
+
+
+@run_on_regions
+async def test_late_failure_of_an_earlier_wave_is_recorded_for_that_wave(core):
+    fleet = await publish_import(core, HELD_IN_WEST)
+    await core.client.promote_import("region=east")
+    await wait_for_hold(core)
+    failing = Behavior(error_share=0.5)
+    fleet.get_behavior = lambda tower_id, content: failing if content == 2 and tower_id in WEST else HEALTHY
+    assert [wave.result for wave in (await wait_for_verdict(core)).waves] == ["failed", "passed"]
+
+
+@run_on_regions
+async def test_hold_that_has_served_clients_is_rolled_back_and_not_withheld(core):
+    await publish_import(core, HELD_IN_WEST)
+    await wait_for_hold(core)
+    await core.client.roll_back()
+    record = await wait_for_verdict(core)
+    assert (record.verdict, record.waves) == ("rolled_back", (WaveRecord("region=west", 10, "passed"),))
+
+
+@run_on_regions
+async def test_rollout_has_sixteen_further_waves(core):
+    await publish_import(core, RolloutPlan("id=t0", is_held=True))
+    for index in range(1, 17):
+        await core.client.promote_import(f"id=t{index}")
+    with pytest.raises(RejectedError, match="at most 16"):
+        await core.client.promote_import("id=t17")

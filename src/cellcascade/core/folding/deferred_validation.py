@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.policy.verdicts import extend_suspects
-from cellcascade.core.release.rollback import commit_rollback
+from cellcascade.core.release.rollback import commit_rollback, interrupt_later_import
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.core.validation.child_process import run_in_child
@@ -148,7 +148,9 @@ class DeferredValidator:
         if baseline is not None and baseline in state.retained and not _find_later_imports(state, number):
             state = state.update_record(number, verdict="rejected", reason=reason)
             cause = f"generation {number} was rejected"
-            await commit_rollback(self._replica, base.replace_state(state), baseline, cause)
+            await commit_rollback(
+                self._replica, interrupt_later_import(base.replace_state(state), baseline), baseline, cause
+            )
         else:
             state = _replace_baselines(base, state, number, baseline)
             await self._replica.commit_state(base, state.update_record(number, verdict="unhealthy", reason=reason))
@@ -156,8 +158,9 @@ class DeferredValidator:
 
 
 def _find_later_imports(state: CoreState, number: int) -> dict[int, Verdict]:
-    """Return the verdicts of the imports after `number` that have not been discarded."""
-    records = (record for record in state.history if record.kind == "import" and record.generation > number)
+    """Return the verdicts of the imports after `number` that all towers have got, and that no rollback discarded."""
+    later = (record for record in state.history if number < record.generation <= state.release.released)
+    records = (record for record in later if record.kind == "import")
     return {record.generation: record.verdict for record in records if record.verdict not in _DISCARDED_VERDICTS}
 
 

@@ -6,13 +6,14 @@ from msgspec.structs import replace
 
 from cellcascade.core.policy.state import STATE_FORMAT_VERSION, CoreState
 from cellcascade.generation.graph import GenerationGraph
+from cellcascade.generation.history import WaveRecord
 from cellcascade.generation.manifest import Manifest
 
 
 def derive_verdicts(state: CoreState, graph: GenerationGraph) -> CoreState:
     """Return `state` with the suspects, failed ancestors, verdicts and rollback target that follow from `graph`."""
     state = replace(state, suspect_ancestors=extend_suspects(state.suspect_ancestors, graph.manifests))
-    state = _extend_failed_verdicts(state, graph)
+    state = _record_waves(_extend_failed_verdicts(state, graph))
     if state.release.rollback_target in state.suspect_ancestors:
         target = state.select_healthiest(state.released_generations[:-1])
         if target is not None and target not in state.suspect_ancestors and target not in state.failed_ancestors:
@@ -30,6 +31,19 @@ def extend_suspects(suspects: Mapping[int, int], manifests: Mapping[int, Manifes
         if ancestor := by_lineage.get(manifest.lineage) or extended.get(manifest.restores or 0):
             extended[number] = by_lineage[manifest.lineage] = ancestor
     return extended
+
+
+def _record_waves(state: CoreState) -> CoreState:
+    """Copy the waves to the import's record, because the next generation removes them from the release."""
+    rollout = state.release.rollout
+    if rollout is None or rollout.is_shadow or (verdict := state.get_verdict(rollout.generation)) == "rejected":
+        return state
+    passed_count = len(rollout.waves) - (not rollout.has_passed and verdict != "healthy")
+    waves = tuple(
+        WaveRecord(wave.selector, wave.tower_count or None, "passed" if index < passed_count else "started")
+        for index, wave in enumerate(rollout.waves)
+    )
+    return state.update_record(rollout.generation, waves=waves)
 
 
 def _extend_failed_verdicts(state: CoreState, graph: GenerationGraph) -> CoreState:

@@ -6,14 +6,14 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from cellcascade.core.policy.state import CoreState
+from cellcascade.core.policy.state import NO_RELEASE, CoreState
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.quorum.client import QuorumClient
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.generation.chain import list_generations_in_force
-from cellcascade.generation.manifest import HubSets
+from cellcascade.generation.manifest import HubSets, Release
 from cellcascade.generation.quorum import (
     MAX_HOLD_S,
     Coverage,
@@ -77,10 +77,12 @@ class QuorumWriter:
         router.add_handler(COMMIT_MOVES, self._commit_moves)
 
     async def run(self) -> None:
-        """Separate loops, because a download of weights must not delay the confirmation of a command."""
-        await_released, await_others = (partial(self._await_generations, part) for part in (slice(1), slice(1, None)))
+        """Separate loops, because a download of weights must not delay the confirmation of a command, or a fold."""
+        await_groups: list[Callable[[], Awaitable[None]]] = [
+            partial(self._await_generations, index) for index in range(len(_group_generations(NO_RELEASE)))
+        ]
         async with asyncio.TaskGroup() as tasks:
-            for step in (self._write_release, await_released, await_others, self._change_hub_set):
+            for step in (self._write_release, *await_groups, self._change_hub_set):
                 tasks.create_task(repeat_step(self._context, step, "quorum_write_failed", self._create_wait()))
 
     def is_release_stored(self, state: CoreState) -> bool:
@@ -128,16 +130,14 @@ class QuorumWriter:
         elif is_due:
             await self._store_snapshot(self._replica.snapshot)
 
-    async def _await_generations(self, part: slice) -> None:
-        for number in self._list_awaited_generations()[part]:
+    async def _await_generations(self, group_index: int) -> None:
+        for number in _group_generations(self._replica.snapshot.state.release)[group_index]:
             state = self._replica.snapshot.state
             if number in self._list_awaited_generations() and not self.is_generation_stored(state, number):
                 await self._store_snapshot(self._replica.snapshot, (number,))
 
     def _list_awaited_generations(self) -> list[int]:
-        """The released generation is first."""
-        release = self._replica.snapshot.state.release
-        return [*list_generations_in_force(release), *release.pending_folds]
+        return [number for group in _group_generations(self._replica.snapshot.state.release) for number in group]
 
     async def _change_hub_set(self) -> None:
         """Follow the fleet file. A new hub is in the new set only while it counts, so it blocks no write.
@@ -250,3 +250,9 @@ class QuorumWriter:
             return ConfirmationProgress(False, *map(sum, zip(*downloads, strict=True)))
         awaited = f"generation {state.release.released}" if request.awaits_weights else "its release"
         raise RetryLaterError(f"fewer than half of the hubs have stored {awaited}")
+
+
+def _group_generations(release: Release) -> list[list[int]]:
+    """Return the generations that a write quorum must store, in groups that do not wait for each other."""
+    groups = [release.released], [release.canary, release.staged], [release.get_shadow()], release.pending_folds
+    return [list(filter(None, group)) for group in groups]

@@ -2,10 +2,10 @@
 
 from msgspec.structs import replace
 
-from cellcascade.core.policy.state import RESUMED_REQUEST_PREFIX
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.recovery.continuation import find_lost_rollback
-from cellcascade.core.release.importer import Importer
+from cellcascade.core.release.admission import Operator
+from cellcascade.core.release.importer import Importer, format_resumed_request_id
 from cellcascade.core.release.rollback import commit_rollback
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
@@ -40,11 +40,13 @@ class PendingImports:
             return
         if base.released and state.interrupted_import and state.interrupted_import in state.retained:
             await blobs.fetch_generation(manifest := base.manifests[state.interrupted_import])
-            request_id = f"{RESUMED_REQUEST_PREFIX}{manifest.number}-{state.min_generation}"
+            request_id = format_resumed_request_id(state)
             # It has been validated, or was published without validation. The deferred validation checks it again.
             request = PublishRequest(request_id, manifest.tower.spec, manifest.hub.spec, manifest.gates, True, False)
             request = replace(request, label=manifest.provenance.label)
-            if self._importer.start_import(request, f"the core, which had lost the trial of {manifest.number}"):
+            if self._importer.start_import(
+                request, Operator(f"the core, which repeats the trial of {manifest.number}")
+            ):
                 return
         if (queued := state.queued_import) and queued.request.request_id != self._counted_id:
             is_dropped = queued.start_count >= MAX_START_COUNT
@@ -61,7 +63,7 @@ class PendingImports:
                 if blobs.is_loss(error):
                     await self._replica.commit_state(base, replace(state, queued_import=None))
                 raise
-            if not self._importer.start_import(queued.request, queued.operator_id):
+            if not self._importer.start_import(queued.request, Operator(queued.operator_id, queued.certificate_ids)):
                 await self._replica.commit_state(base, replace(state, queued_import=None))
 
     async def _release_returned_generation(self, base: Snapshot, number: int) -> None:

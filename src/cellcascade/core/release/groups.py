@@ -9,12 +9,10 @@ from typing import NamedTuple
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.core.release.selection import rank_towers
-from cellcascade.core.release.waves import split_waves
+from cellcascade.core.release.waves import MAX_CANDIDATE_COUNT, describe_wave, split_waves
 from cellcascade.generation.manifest import Release
 
 MAX_LABEL_GROUP_COUNT = 64
-MAX_CANDIDATE_COUNT = 100
-"""A group's sample is drawn from this many of its towers, which bounds the time of one evaluation."""
 WAVE_RANK = -1
 """It is below every `canary_rank_limit`, so the towers of a wave count as canaries."""
 
@@ -27,31 +25,34 @@ class Division(NamedTuple):
     """The towers that may vote on the stage or serve as controls."""
     groups: dict[str, Ranks]
     """The candidates of each group, by its name."""
-    earlier_ids: set[str]
-    """The towers of the earlier waves."""
+    earlier_waves: dict[str, int | None]
+    """The towers of the earlier waves by ascending rank, each with the index of the wave that it votes for."""
 
 
 def divide_towers(fleet: Fleet, release: Release, generation: int, has_groups: bool) -> Division:
     ranks = rank_towers(fleet, generation + release.canary_salt)
-    stage_ranks, groups, earlier_ids = ranks, defaultdict[str, list[tuple[int, str]]](list), set[str]()
+    stage_ranks, groups, earlier = ranks, defaultdict[str, list[tuple[int, str]]](list), dict[str, int | None]()
     if rollout := release.get_rollout(generation):
         earlier, last_ids = split_waves(rollout, fleet)
-        earlier_ids = earlier_ids.union(*earlier.values())
-        assigned_ids = last_ids | earlier_ids
+        earlier = {key: earlier[key] for _, key in ranks if key in earlier}
+        assigned_ids = last_ids | earlier.keys()
         controls = [(rank, key) for rank, key in ranks if key not in assigned_ids]
         ranks = [(WAVE_RANK, key) for _, key in ranks if key in assigned_ids]
         stage_ranks = [item for item in ranks if item[1] in last_ids] + controls
-        for selector, tower_ids in earlier.items():
-            groups[f"the wave {selector or 'of canaries'}"] = [item for item in ranks if item[1] in tower_ids]
+        selectors = [wave.selector for wave in rollout.waves]
+        for key, index in earlier.items():
+            if index is not None:
+                suffix = f" (wave {index + 1})" if selectors.count(selectors[index]) > 1 else ""
+                groups[describe_wave(selectors[index]) + suffix].append((WAVE_RANK, key))
     if not has_groups:
-        return Division(stage_ranks, {}, earlier_ids)
+        return Division(stage_ranks, {}, earlier)
     names = _select_label_names(fleet)
     for item in ranks:
         labels = fleet.towers_by_id[item[1]].labels
         for name in names & labels.keys():
             groups[f"{name}={labels[name].casefold()}"].append(item)
     candidates: dict[str, Ranks] = {name: items[:MAX_CANDIDATE_COUNT] for name, items in sorted(groups.items())}
-    return Division(stage_ranks, candidates, earlier_ids)
+    return Division(stage_ranks, candidates, earlier)
 
 
 def _select_label_names(fleet: Fleet) -> set[str]:

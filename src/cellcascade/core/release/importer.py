@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import threading
-from collections.abc import Callable
+from collections import deque
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from cellcascade.config.learning import LearningSettings
 from cellcascade.core.audit import log_command
-from cellcascade.core.policy.state import RESUMED_REQUEST_PREFIX, CoreState, QueuedImport
+from cellcascade.core.policy.state import REMEMBERED_REQUEST_COUNT, RESUMED_REQUEST_PREFIX, CoreState, QueuedImport
+from cellcascade.core.release.admission import Admission, Command, Operator, check_command, get_trusted_rows_hash
 from cellcascade.core.release.packing import PackedModel, pack_model
 from cellcascade.core.release.part_sources import check_part_sources, derive_provenance, find_replaced_manifest
 from cellcascade.core.release.refusals import record_refusal
@@ -24,7 +25,6 @@ from cellcascade.core.store.replica import ConflictError, Replica, Successor, Tr
 from cellcascade.core.store.replicated_blobs import Proposal
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.core.validation.action_changes import count_fleet_changes
-from cellcascade.core.validation.child_process import ResultT, run_in_child
 from cellcascade.core.validation.class_evidence import check_class_evidence
 from cellcascade.core.validation.comparison import compare_with_parent
 from cellcascade.core.validation.fallback_rows import complete_fallback_models
@@ -58,7 +58,7 @@ LONG_POLL_S = 1.0
 @dataclass
 class _Job:
     request: PublishRequest
-    operator_id: str
+    operator: Operator
     finished: asyncio.Event = field(default_factory=asyncio.Event)
     error: Exception | None = None
 
@@ -73,8 +73,9 @@ class Importer:
         self._replica = replica
         self._leadership = leadership
         self._releaser = releaser
+        self._admission = Admission(context, replica)
         self._job: _Job | None = None
-        self._refused_id: str | None = None
+        self._refused_ids = deque[str](maxlen=REMEMBERED_REQUEST_COUNT)
         self._size_check_lock, self._checked_inputs = threading.Lock(), tuple[object, ...]()
         self._action_changes: dict[str, ActionChanges | None] = {}
         """By request ID, of the last validated import."""
@@ -88,12 +89,12 @@ class Importer:
     def is_importing(self) -> bool:
         return self._job is not None and not self._job.finished.is_set()
 
-    def start_import(self, request: PublishRequest, operator_id: str) -> bool:
+    def start_import(self, request: PublishRequest, operator: Operator) -> bool:
         """Start an import whose blobs this site holds, unless one is running. Return False if it was refused."""
         if not self.is_importing():
-            if request.request_id == self._refused_id:
+            if request.request_id in self._refused_ids:
                 return False
-            self._job = _Job(request, operator_id)
+            self._job = _Job(request, operator)
             self._queue.put_nowait(self._job)
         return True
 
@@ -102,14 +103,15 @@ class Importer:
             job = await self._queue.get()
             try:
                 with self._leadership.resign_on_disk_error(), self._replica.blobs.hold_import(job.request.request_id):
-                    await self._import_pair(job.request, job.operator_id)
+                    await self._import_pair(job.request, job.operator)
                 self._replica.blobs.unpin_import(job.request.request_id)
-                self._log_success(job.request, job.operator_id)
+                self._log_success(job.request, job.operator.id)
             except (CallError, InputError, OSError) as error:
                 if isinstance(error, InputError | RejectedError):
-                    await record_refusal(self._context.log, self._replica, job.request, job.operator_id, error)
+                    await record_refusal(self._context.log, self._replica, job.request, job.operator.id, error)
                 job.error = error
-                self._refused_id = job.request.request_id if isinstance(error, InputError) else None
+                if isinstance(error, InputError):
+                    self._refused_ids.append(job.request.request_id)
                 self._context.log.emit_event("import_failed", "warning", error=str(error))
             self._packed_models.clear()
             job.finished.set()
@@ -135,10 +137,10 @@ class Importer:
                 raise
             if request.skip_canary and self._is_waiting:
                 self._is_waiting = False
-            elif self.is_importing():
+            elif self.is_importing() or self._awaits_resumed_import(base.state, request):
                 await asyncio.sleep(LONG_POLL_S)
                 return PublishProgress()
-            job = self._job = _Job(request, peer.node_id)
+            job = self._job = _Job(request, Operator(peer.node_id, peer.certificate_ids))
             self._queue.put_nowait(job)
             log_command(self._context.log, peer.node_id, "publish", "started", model_hash=request.content_hash)
         with contextlib.suppress(TimeoutError):
@@ -150,6 +152,14 @@ class Importer:
             raise job.error
         generation = self._replica.snapshot.state.get_request_result(request.request_id)
         return PublishProgress(generation, action_changes=self._action_changes.get(request.request_id))
+
+    def _awaits_resumed_import(self, state: CoreState, request: PublishRequest) -> bool:
+        """Return whether the core is about to commit an interrupted import again, which `request` would cancel."""
+        resumed_id = format_resumed_request_id(state)
+        is_pending = state.interrupted_import in state.retained and resumed_id not in self._refused_ids
+        return (
+            is_pending and bool(state.release.released) and request.request_id != resumed_id and not request.skip_canary
+        )
 
     async def _admit_request(self, base: Snapshot, request: PublishRequest) -> list[BlobRef]:
         """Return the blobs that the caller must upload first."""
@@ -177,24 +187,28 @@ class Importer:
                 self._checked_inputs = inputs
         return refs + tower.list_blobs() + hub.list_blobs()
 
-    async def _import_pair(self, request: PublishRequest, operator_id: str) -> None:
+    async def _import_pair(self, request: PublishRequest, operator: Operator) -> None:
         pair = await asyncio.to_thread(self._load_pair, request)
+        if self._replica.snapshot.released and not request.skip_canary:
+            await self._releaser.wait_for_reports()
         while (base := await self._replica.read_snapshot()).state.get_request_result(request.request_id) is None:
             self._leadership.check_can_commit()
-            if request.request_id == base.state.superseded_request_id:
-                raise InputError("a later `publish --skip-canary` has superseded this import")
-            if request.request_id.startswith(RESUMED_REQUEST_PREFIX) and base.state.interrupted_import is None:
-                raise InputError("a later `rollback` or `publish` has ended the import that the core was repeating")
+            if self._awaits_resumed_import(base.state, request):  # That import needs this importer.
+                raise RetryLaterError(f"the trial of generation {base.state.interrupted_import} starts again first")
+            is_resumed = request.request_id.startswith(RESUMED_REQUEST_PREFIX)
+            stored = base.manifests.get((base.state.interrupted_import or 0) if is_resumed else request.promoted_shadow)
+            command = Command(operator, request, stored, is_promotion=bool(request.promoted_shadow))
+            check_command(base.state, self._context.fleet, command)
             canary = base.state.release.canary
             if not (canary or base.state.release.staged) or request.skip_canary:
                 with contextlib.suppress(ConflictError):
-                    await self._commit_pair(base, pair, request, operator_id)
+                    await self._commit_pair(base, pair, request, command)
             elif (queued := base.state.queued_import) is None:  # Only a queued import can be superseded.
-                if not request.request_id.startswith(RESUMED_REQUEST_PREFIX):
+                if not is_resumed:
                     _check_no_hold(base.state)
                     _check_unpaused_canary(base.state)
                 with contextlib.suppress(ConflictError):
-                    await self._queue_import(base, request, operator_id)
+                    await self._queue_import(base, request, operator)
             else:
                 if queued.start_count and queued.request == request:  # Its models have loaded in this process.
                     state = replace(base.state, queued_import=replace(queued, start_count=0))
@@ -211,9 +225,10 @@ class Importer:
             )
         self._is_waiting = False
 
-    async def _queue_import(self, base: Snapshot, request: PublishRequest, operator_id: str) -> None:
+    async def _queue_import(self, base: Snapshot, request: PublishRequest, operator: Operator) -> None:
         """Commit the request, so that the import continues after a failover even if no command repeats it."""
-        queued = QueuedImport(request, operator_id, tuple(await asyncio.to_thread(self._list_blobs, request)))
+        refs = tuple(await asyncio.to_thread(self._list_blobs, request))
+        queued = QueuedImport(request, operator.id, refs, certificate_ids=operator.certificate_ids)
         proposal = Proposal(base.record.version, frozenset(queued.blobs))
         await self._replica.blobs.pin_proposal(proposal)
         await self._replica.blobs.replicate_proposal(proposal)
@@ -225,19 +240,11 @@ class Importer:
             if blobs.has_blob(ref) and len(blobs.map_blob(ref)) != ref.size_bytes:
                 raise InputError(f"blob {ref.sha256} does not have the declared size of {ref.size_bytes} bytes")
         pair = ModelPair(load_model(blobs, request.tower_spec), load_model(blobs, request.hub_spec), request.gates)
-        self._evaluate_models(check_model_pair, pair)
+        self._admission.evaluate_models(check_model_pair, pair)
         check_action_costs(pair.schema)
         return pair
 
-    def _evaluate_models(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
-        try:
-            return run_in_child(self._replica.blobs.local, function, *arguments)
-        except ChildProcessError as error:  # The other site would fail likewise.
-            raise InputError(f"the pair cannot be validated: {error}") from error
-
     async def _plan_rollout(self, state: CoreState, request: PublishRequest) -> Rollout | None:
-        if request.promoted_shadow and request.promoted_shadow != state.release.get_shadow():
-            raise InputError(f"a later command has ended the shadow run of generation {request.promoted_shadow}")
         if request.plan is None:
             return resume_rollout(state) if request.request_id.startswith(RESUMED_REQUEST_PREFIX) else None
         if request.skip_canary or not state.release.released:
@@ -246,9 +253,9 @@ class Importer:
         inputs = request.plan, state.next_generation, self._context.fleet, self._releaser.list_busy_towers()
         return await asyncio.to_thread(start_rollout, *inputs)
 
-    async def _commit_pair(self, base: Snapshot, pair: ModelPair, request: PublishRequest, operator_id: str) -> None:
+    async def _commit_pair(self, base: Snapshot, pair: ModelPair, request: PublishRequest, command: Command) -> None:
+        await self._admission.admit_models(base, command, pair)
         blobs, replaced = self._replica.blobs, find_replaced_manifest(base)
-        check_part_sources(request, replaced)
         rollout = await self._plan_rollout(base.state, request)
         is_shadow = rollout is not None and rollout.is_shadow
         if (
@@ -278,17 +285,17 @@ class Importer:
             trusted_rows, base = await read_trusted_rows(self._replica, base, (current or pair).schema, pair.schema)
             if request.unproven_types:
                 evidence = pair, request.unproven_types, samples, trusted_rows
-                await asyncio.to_thread(lambda: self._evaluate_models(check_class_evidence, *evidence))
+                await asyncio.to_thread(lambda: self._admission.evaluate_models(check_class_evidence, *evidence))
         elif base.released and base.state.validation_rows:
             with contextlib.suppress(CallError, InputError):  # This only records the schema of the trusted rows.
                 schema = await read_schema(base.released, blobs.read_blob)
                 _, base = await read_trusted_rows(self._replica, base, schema)
-        if request.promoted_shadow and base.released:  # The released generation has kept learning since the validation.
+        if request.promoted_shadow and base.released and not current:  # For the count of changed actions.
             current = await blobs.load_pair(base.released)
         inputs = pair, current, samples, self._context.fleet.learning, trusted_rows, request.skip_validation
         released_gates = base.released.gates if base.released else ()
         is_validated, gates, changes, compared_types = await asyncio.to_thread(
-            lambda: self._evaluate_models(_validate_pair, *inputs, released_gates)
+            lambda: self._admission.evaluate_models(_validate_pair, *inputs, released_gates)
         )
         self._action_changes = {request.request_id: changes}
         tower = await self._pack_model(base, pair.tower, request.request_id, for_hub=False)
@@ -314,9 +321,13 @@ class Importer:
                 )
             return transition(state)
 
+        has_same_schema = await self._has_schema(replaced, pair.schema)
+        provenance = derive_provenance(request, replaced, lineage, has_same_schema=has_same_schema)
+        if not request.skip_validation or (command.stored and command.stored.provenance.trusted_rows_hash is not None):
+            provenance = replace(provenance, trusted_rows_hash=get_trusted_rows_hash(base.state))
         successor = Successor(
             kind="import",
-            cause=f"{_describe_command(request)} by {operator_id}",
+            cause=f"{_describe_command(request)} by {command.operator.id}",
             lineage=lineage,
             pair=pair,
             packages=(tower.packages, hub.packages),
@@ -325,14 +336,15 @@ class Importer:
             samples=samples,
             release_generation=release_generation,
             request_id=request.request_id,
-            provenance=derive_provenance(
-                request, replaced, lineage, has_same_schema=await self._has_schema(replaced, pair.schema)
-            ),
+            provenance=provenance,
         )
         state = self._releaser.add_current_scores(base.state) if is_shadow else self._releaser.close_record(base).state
         if request.skip_canary and (queued := state.queued_import):
             state = replace(state, queued_import=None, superseded_request_id=queued.request.request_id)
-        if not is_shadow and (not is_validated or base.is_comparison_deferred(state.release.released)):
+        needs_validation = not is_validated or base.is_comparison_deferred(state.release.released)
+        if needs_validation and is_shadow:  # A rollback to it starts the validation.
+            state = replace(state, inactive_validations=(*state.inactive_validations, lineage))
+        elif needs_validation:
             baseline = None if request.skip_canary else state.trial_baseline or state.release.released or None
             state = replace(state, unvalidated_imports=state.unvalidated_imports | {state.next_generation: baseline})
             if state.suspect_ancestors.get(state.release.released) in state.unvalidated_imports:
@@ -348,7 +360,9 @@ class Importer:
             return PackedModel(model, {})
 
         def build_packages() -> tuple[PackedModel, list[BlobRef]]:
-            grids = {} if model.spec.precision == "float32" else self._evaluate_models(find_weight_grids, model)
+            grids = (
+                {} if model.spec.precision == "float32" else self._admission.evaluate_models(find_weight_grids, model)
+            )
             released = None
             with contextlib.suppress(MissingBlobError):
                 released = load_model(blobs.local, inputs[1]) if inputs[1] else None
@@ -379,6 +393,10 @@ class Importer:
                 if not self._replica.blobs.is_loss(error):
                     raise
         return None, Ledger()
+
+
+def format_resumed_request_id(state: CoreState) -> str:
+    return f"{RESUMED_REQUEST_PREFIX}{state.interrupted_import}-{state.min_generation}"
 
 
 def _validate_pair(

@@ -14,7 +14,9 @@ from cellcascade.core.policy.state import CoreState, Trial
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.release import selection
 from cellcascade.core.release.baseline import find_verified_generation
-from cellcascade.core.release.rollback import commit_rollback
+from cellcascade.core.release.controls import Reports
+from cellcascade.core.release.released_trial import ReleasedTrial, find_released_trial
+from cellcascade.core.release.rollback import commit_rollback, interrupt_later_import
 from cellcascade.core.release.shadow import summarize_shadow
 from cellcascade.core.release.trial import (
     STALL_TIMEOUT_SHARE,
@@ -23,13 +25,13 @@ from cellcascade.core.release.trial import (
     TrialHistory,
     is_unanswered_guest,
 )
-from cellcascade.core.release.waves import list_members
+from cellcascade.core.release.waves import list_members, record_failed_wave
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica, Transition
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.errors import InputError
 from cellcascade.generation.history import TrialProgress, Verdict
-from cellcascade.generation.manifest import FLEET_FORMAT
+from cellcascade.generation.manifest import FLEET_FORMAT, Release
 from cellcascade.generation.operator_messages import UPGRADE_INCOMPLETE
 from cellcascade.generation.rollout import Rollout, TowerSet
 from cellcascade.node.context import NodeContext
@@ -67,6 +69,7 @@ class Releaser:
         self._leadership = leadership
         self._status = status
         self._evaluator: TrialEvaluator | None = None
+        self._released_trial: ReleasedTrial | None = None
         self._evidence = Evidence("pending", "")
         self._passed_since_s = math.inf
         """In `_TrialClock.observed_s`."""
@@ -132,7 +135,7 @@ class Releaser:
         """Return `base` with the scores and the verdict of the released generation, which a commit will replace."""
         state = self.add_current_scores(base.state)
         if (evaluator := self._evaluate_trial(base)) and evaluator.trial.stage == "fleet":
-            state = self._record_verdict(base, state, evaluator)
+            state = self._record_verdict(base, state, evaluator, self._evidence)
         return base.replace_state(state)
 
     def add_current_scores(self, state: CoreState) -> CoreState:
@@ -148,6 +151,11 @@ class Releaser:
             if result.types or not ((record := state.get_record(rollout.generation)) and record.shadow):
                 state = state.update_record(rollout.generation, shadow=result)
         return state
+
+    async def wait_for_reports(self) -> None:
+        """Until then, this site cannot tell an idle fleet from one whose nodes have yet to report."""
+        observed_s = self._start_s + MIN_OBSERVED_INTERVAL_COUNT * self._context.fleet.telemetry.report_interval_s
+        await asyncio.sleep(observed_s - asyncio.get_running_loop().time())
 
     def plan_trial(self, lineage: int, has_new_hub_model: bool) -> Transition:
         """Return the transition that starts the first stage for which the fleet has nodes."""
@@ -175,6 +183,7 @@ class Releaser:
             self._start_evaluation(await asyncio.to_thread(self._build_evaluator, base, trial))
             base = self._replica.snapshot
         self._update_conditions(base.state)
+        released_evidence = self._evaluate_released_trial(base)
         evaluator = self._evaluate_trial(base)
         uptime_s = asyncio.get_running_loop().time() - self._start_s
         interval_s = self._context.fleet.telemetry.report_interval_s
@@ -185,13 +194,16 @@ class Releaser:
         ):
             return
         trial, evidence = evaluator.trial, self._evidence
+        if self._released_trial and released_evidence:
+            await self._finish_released_trial(base, self._released_trial.evaluator, released_evidence)
+            return
         if self._is_blind() and evidence.result != "failed" and not evaluator.history.passed_description:
             return
         if trial.stage != "fleet" and (wider_state := self._add_nodes(base.state, evaluator)):
             if self._clock.observed_s >= MIN_OBSERVED_INTERVAL_COUNT * interval_s:
                 await self._replica.commit_state(base, wider_state)
         elif evidence.result == "failed" and trial.is_enforced:
-            await self._roll_back(base, evaluator, "rejected", evidence.description)
+            await self._roll_back(base, evaluator, "rejected", evidence)
         elif evidence.result == "failed" or self._has_passed(evaluator):
             if (
                 trial.stage == "canary"
@@ -203,9 +215,25 @@ class Releaser:
                 await self._finish_stage(base, evaluator)
         elif trial.stage == "canary" and evaluator.manifest.kind == "learned":
             if self._is_idle() or self._has_timed_out():
-                await self._roll_back(base, evaluator, "withheld", f"too little evidence: {evidence.description}")
+                await self._roll_back(base, evaluator, "withheld", evidence, "too little evidence: ")
         elif self._has_timed_out() and trial.is_enforced and (trial.stage != "fleet" or evidence.is_rollout_stuck):
-            await self._roll_back(base, evaluator, "rejected", f"at the trial's timeout, {evidence.description}")
+            await self._roll_back(base, evaluator, "rejected", evidence, "at the trial's timeout, ")
+
+    def _evaluate_released_trial(self, base: Snapshot) -> Evidence | None:
+        fleet, released = self._context.fleet, self._released_trial
+        if (trial := find_released_trial(base)) is None:
+            self._released_trial = None
+            return None
+        if released is None or (released.evaluator.trial, released.evaluator.tower_count) != (trial, len(fleet.towers)):
+            released = self._released_trial = ReleasedTrial(base, trial, fleet)
+        return released.find_verdict(fleet, self._status.get_connected_nodes(), asyncio.get_running_loop().time())
+
+    async def _finish_released_trial(self, base: Snapshot, evaluator: TrialEvaluator, evidence: Evidence) -> None:
+        if evidence.result == "failed":
+            await self._roll_back(base, evaluator, "rejected", evidence)
+        else:
+            await self._replica.commit_state(base, self._record_verdict(base, base.state, evaluator, evidence))
+            self._log_verdict(evaluator, evidence.result, evidence.description)
 
     def _evaluate_trial(self, base: Snapshot) -> TrialEvaluator | None:
         trial, fleet, now_s = base.state.get_trial(), self._context.fleet, asyncio.get_running_loop().time()
@@ -222,7 +250,8 @@ class Releaser:
         if (rollout := base.state.release.get_rollout(trial.generation)) and rollout.has_passed:
             evaluator.history.passed_description = evaluator.history.passed_description or "the wave has passed"
         evidence = self._evidence = evaluator.evaluate_reports(fleet, base.state.release, reports, now_s, clock.age_s)
-        self._status.watched_ids = evaluator.watched_ids
+        released_ids = self._released_trial.evaluator.watched_ids if self._released_trial else ()
+        self._status.watched_ids = evaluator.watched_ids.union(released_ids)
         # A pause does not stop the timeout of a generation that may have crashed its canaries.
         is_paused = trial.stage == "canary" and base.state.paused and not evidence.lost_count
         clock.advance_time(now_s, self._is_blind(), is_paused)
@@ -313,47 +342,63 @@ class Releaser:
             state = state.release_head(manifest.lineage, is_trial_enforced=True)
         # The cost of an import may show only under the load of all towers. Learning does not change the cost.
         if stage == "fleet" or (evaluator.baseline.is_learned_step and not _has_open_import(base, manifest.lineage)):
-            state = self._record_verdict(base, state, evaluator)
+            state = self._record_verdict(base, state, evaluator, self._evidence)
         await self._replica.commit_release(base, state)
         self._log_verdict(evaluator, self._evidence.result, self._evidence.description)
 
-    async def _roll_back(self, base: Snapshot, evaluator: TrialEvaluator, verdict: Verdict, reason: str) -> None:
+    async def _roll_back(
+        self, base: Snapshot, evaluator: TrialEvaluator, verdict: Verdict, evidence: Evidence, reason_prefix: str = ""
+    ) -> None:
         generation, baseline = evaluator.trial.generation, evaluator.trial.baseline
         assert baseline is not None, f"the enforced trial of generation {generation} has no baseline"
+        reason = reason_prefix + evidence.description
         state = self.add_current_scores(base.state).update_record(generation, verdict=verdict, reason=reason)
+        if verdict == "rejected":
+            state = record_failed_wave(
+                _fail_open_import(state, evaluator, verdict, reason), evaluator.manifest.lineage, evidence.wave_index
+            )
         if verdict == "withheld":  # The next round builds on it, so its updates reach the towers after the next trial.
             state = state.set_lineage_head(evaluator.manifest.lineage, generation)
         base, cause = base.replace_state(state), f"generation {generation} was {verdict}"
+        if evaluator.trial.stage == "fleet":
+            base = interrupt_later_import(base, baseline)
         discard_samples = verdict == "rejected" and evaluator.manifest.kind == "learned"
         with self._leadership.resign_on_disk_error():
             await commit_rollback(self._replica, base, baseline, cause, discard_samples=discard_samples)
         self._log_verdict(evaluator, verdict, reason)
 
-    def _record_verdict(self, base: Snapshot, state: CoreState, evaluator: TrialEvaluator) -> CoreState:
+    def _record_verdict(
+        self, base: Snapshot, state: CoreState, evaluator: TrialEvaluator, evidence: Evidence
+    ) -> CoreState:
         """The commit extends a failure to the generation's copies and descendants."""
-        manifest, evidence = evaluator.manifest, self._evidence
+        manifest = evaluator.manifest
         if evidence.result == "passed" or evaluator.baseline.is_learned_step:
             state = replace(state, trial_baseline=None)
         if evidence.result == "passed" and manifest.number not in state.failed_ancestors:
-            evaluator, evidence = self._compare_with_verified(base, evaluator)
+            evaluator, evidence = self._compare_with_verified(base, evaluator, evidence)
         verdict = {"passed": "healthy", "failed": "unhealthy"}.get(evidence.result, "unverified")
-        is_import_open = not evaluator.baseline.is_learned_step and state.get_verdict(manifest.lineage) == "unverified"
-        if verdict == "unhealthy" and is_import_open:
-            reason = f"as generation {manifest.number}, {evidence.description}"
-            state = state.update_record(manifest.lineage, verdict=verdict, reason=reason)
+        if verdict == "unhealthy":
+            state = _fail_open_import(state, evaluator, "unhealthy", evidence.description)
         return state.update_record(manifest.number, verdict=verdict, reason=evidence.description)
 
-    def _compare_with_verified(self, base: Snapshot, evaluator: TrialEvaluator) -> tuple[TrialEvaluator, Evidence]:
+    def _compare_with_verified(
+        self, base: Snapshot, evaluator: TrialEvaluator, evidence: Evidence
+    ) -> tuple[TrialEvaluator, Evidence]:
         """Repeat the evaluation against the newest healthy generation if the baseline is of an unverified lineage."""
         verified, baseline = find_verified_generation(base, evaluator.trial), evaluator.baseline.manifest
         if verified is None or baseline is None or base.manifests[verified].lineage == baseline.lineage:
-            return evaluator, self._evidence
-        fleet, reports = self._context.fleet, self._status.get_connected_nodes()
+            return evaluator, evidence
+        fleet, (release, reports) = self._context.fleet, self._select_trial_inputs(base, evaluator)
         traffic_start_s = evaluator.traffic_start_s
         evaluator = TrialEvaluator(copy.deepcopy(evaluator.history), base, fleet, verified)
         evaluator.traffic_start_s = traffic_start_s
         times_s = asyncio.get_running_loop().time(), self._clock.age_s
-        return evaluator, evaluator.evaluate_reports(fleet, base.state.release, reports, *times_s)
+        return evaluator, evaluator.evaluate_reports(fleet, release, reports, *times_s)
+
+    def _select_trial_inputs(self, base: Snapshot, evaluator: TrialEvaluator) -> tuple[Release, Reports]:
+        if (released := self._released_trial) and released.evaluator is evaluator:
+            return released.release, released.reports
+        return base.state.release, self._status.get_connected_nodes()
 
     def _log_verdict(self, evaluator: TrialEvaluator, result: str, reason: str) -> None:
         trial = evaluator.trial
@@ -369,7 +414,11 @@ class Releaser:
         )
 
     def _select_machines(self) -> tuple[str, ...]:
-        return selection.select_staged_machines(self._context.fleet, self._status.get_connected_nodes())
+        fleet = self._context.fleet
+        machine_ids = selection.select_staged_machines(fleet, self._status.get_connected_nodes())
+        if self._has_seen_hub and not machine_ids:  # An outage of the hubs must not skip the stage.
+            return selection.select_staged_machines(fleet, fleet.machines_by_id)
+        return machine_ids
 
     def list_busy_towers(self) -> set[str]:
         """Return the busier half of the towers with traffic. The others may take minutes to supply enough evidence."""
@@ -395,6 +444,14 @@ class Releaser:
 
 def _list_served_generations(state: CoreState) -> list[int]:
     return [number for number in (state.release.released, state.release.canary) if number]
+
+
+def _fail_open_import(state: CoreState, evaluator: TrialEvaluator, verdict: Verdict, reason: str) -> CoreState:
+    """An import without a verdict fails with the copy or the descendant that has continued its trial."""
+    manifest = evaluator.manifest
+    if evaluator.baseline.is_learned_step or state.get_verdict(manifest.lineage) != "unverified":
+        return state
+    return state.update_record(manifest.lineage, verdict=verdict, reason=f"as generation {manifest.number}, {reason}")
 
 
 def _has_open_import(base: Snapshot, lineage: int) -> bool:

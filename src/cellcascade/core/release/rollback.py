@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from cellcascade.core.policy.state import CoreState
+from cellcascade.core.release.part_sources import is_independent
 from cellcascade.core.store.archive_reader import read_archived_manifest
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica, Successor
@@ -35,6 +36,23 @@ def select_rollback_target(base: Snapshot, to: int | None) -> int:
     if to is None and base.state.interrupted_baseline is None and _is_interrupted_stage_open(base):
         return base.state.release.released
     return base.state.select_rollback_target(to)
+
+
+def interrupt_later_import(base: Snapshot, restores: int) -> Snapshot:
+    """Prepare the rejection of the released generation. A later import in trial then starts again after the rollback.
+
+    One that has kept a part of the rejected import may have kept the fault, so the rollback discards it.
+    """
+    state = base.state
+    later = base.manifests.get(state.release.staged or state.release.canary or 0)
+    if (
+        later is None
+        or later.kind != "import"
+        or not is_independent(later, base.manifests[state.release.released], base.manifests[restores])
+    ):
+        return base
+    changes = {"interrupted_import": later.number, "interrupted_baseline": state.next_generation}
+    return base.replace_state(msgspec.structs.replace(state, **changes))
 
 
 async def commit_rollback(
@@ -107,6 +125,12 @@ async def commit_rollback(
         request_id=request_id,
     )
     state = base.state.prepare_rollback(base.build_graph(), restores)
+    if (served := state.get_record(state.release.canary or 0)) and (served.kind, served.verdict) == (
+        "import",
+        "in_trial",
+    ):
+        reason = f"by generation {state.next_generation}"
+        state = state.update_record(served.generation, verdict="rolled_back", reason=reason)
     return await replica.commit_generation(base.replace_state(state), successor)
 
 

@@ -21,6 +21,7 @@ from cellcascade.core.release import checks
 from cellcascade.core.release.baseline import Baseline
 from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, TowerCheck
 from cellcascade.core.release.controls import ControlInterval, Reports
+from cellcascade.core.release.disturbances import UndisturbedIntervals, compute_work_ratios, is_outage, is_surge
 from cellcascade.core.release.groups import divide_towers
 from cellcascade.core.release.selection import MAX_EXTRA_CANARY_COUNT, count_canaries
 from cellcascade.core.store.snapshot import Snapshot
@@ -53,6 +54,7 @@ MIN_BUSY_WORKER_PERCENT = 50
 STALL_TIMEOUT_SHARE = 0.05
 """Of `canary_timeout_s`. A tower that has not begun to install the generation by then is not expected to."""
 
+_OVERLOADED = "client_errors_total:overloaded"
 _OVERFLOW = "overflow_rows_total"
 """Rows that only the standby hub has answered count as misses of the home hub, or they would hide a slow model."""
 _HUB_ANSWERS = ("escalated_total", *checks.HUB_FALLBACKS)
@@ -68,6 +70,9 @@ _QUEUE_MISSES = checks.SharedWorkerCheck(
 )
 _SHED_ROWS = checks.DeadlineCheck(
     "share of shed rows", MAX_SHED_INCREASE, ("shed_rows_total",), REQUEST_COUNTERS, MAX_ERROR_TOWER_SHARE
+)
+_LATE_DECISIONS = checks.DeadlineCheck(
+    "share of late decisions", MAX_LATE_INCREASE, ("fallbacks_total:local_deadline", _OVERLOADED), REQUEST_COUNTERS
 )
 
 Regressions = Mapping[TowerCheck, Mapping[str, tuple[float, float]]]
@@ -93,6 +98,8 @@ class Evidence(NamedTuple):
     """The members that may have crashed: they do not report, although their hub does."""
     unreachable_count: int = 0
     """The members whose hub does not report, so that nothing is known about them."""
+    wave_index: int | None = -1
+    """The wave of a rollout that the result is about, if that is known."""
 
 
 class TrialHistory(msgspec.Struct):
@@ -126,10 +133,14 @@ class TrialEvaluator:
         self.baseline = Baseline(snapshot, trial, baseline)
         has_groups = not self.baseline.is_learned_step  # Otherwise false labels in one region would stop all learning.
         release = snapshot.state.release
-        self._ranks, self._groups, self._earlier_ids = divide_towers(fleet, release, trial.generation, has_groups)
+        self._ranks, self._groups, self._earlier_waves = divide_towers(fleet, release, trial.generation, has_groups)
         self._has_new_hub_model = not self.baseline.is_learned_step and not (
             self.baseline.manifest and self.baseline.manifest.hub.spec == self.manifest.hub.spec
         )
+        self._has_new_tower_model = not (
+            self.baseline.manifest and self.baseline.manifest.tower.spec == self.manifest.tower.spec
+        )
+        self._undisturbed = UndisturbedIntervals()
         self._min_decision_count = min(MIN_SAMPLE_SIZE, fleet.release.canary_min_decisions)
         self._tower_deviation = CANARY_COST_DEVIATION if trial.stage == "canary" else 0.0
         self._interval = ControlInterval({}, {}, ())
@@ -160,7 +171,7 @@ class TrialEvaluator:
         active = self._select_active(towers)
         sampled = self._select_active({key: reports[key] for key in itertools.chain(towers, *groups.values())})
         rollout, member_ids = release.get_rollout(self.trial.generation), self.watched_ids - controls.keys()
-        passed_ids = member_ids if rollout and rollout.has_passed else member_ids & self._earlier_ids
+        passed_ids = member_ids if rollout and rollout.has_passed else member_ids & self._earlier_waves.keys()
         is_outdated = passed_ids and not all(map(self._interval.covers_majority, (controls, sampled)))
         if 2 * len(active) <= len(towers) or is_outdated or not self._interval.control_starts:
             oldest_s = now_s - DISCONNECT_INTERVAL_COUNT * fleet.telemetry.report_interval_s
@@ -176,6 +187,7 @@ class TrialEvaluator:
             history.degraded_hub_member_ids.update(
                 key for key in compared if any(item.id not in live_ids for item in fleet.get_hub(key).machines)
             )
+        self._record_disturbances(fleet, compared, machines)
         all_regressions: dict[TowerCheck, dict[str, tuple[float, float]]] = defaultdict(dict)
         exempt_ids = self._list_escalation_checks(machines)
         for check in (*self._list_request_checks(), low_confidence, *exempt_ids):
@@ -186,20 +198,24 @@ class TrialEvaluator:
                     check, reports, fleet.release.trial_duration_s
                 )
             for key in tower_ids.difference(exempt_ids.get(check, ())):
-                if regression := check.find_regression(compared[key], control):
+                if regression := check.find_regression(
+                    self._undisturbed.select_reports(check, key, compared[key]), control
+                ):
                     all_regressions[check][key] = regression
         regressions, failed_ids, passed = self._collect_votes(active, compared, all_regressions)
         lost_count = self._count_lost_members(fleet, history.member_ids, reports)
         stuck_count = _count_stuck_towers(fleet, [towers[key] for key in towers.keys() - active.keys()], age_s)
         self.traffic_start_s = min(self.traffic_start_s, now_s) if towers else math.inf
-        failure, is_failure_open = _find_failed_vote(regressions, len(towers), stuck_count), False
+        is_alone = len(towers) == 1 and not self._earlier_waves.keys().isdisjoint(sampled.keys() - towers.keys())
+        failure, is_failure_open = None if is_alone else _find_failed_vote(regressions, len(towers), stuck_count), False
         if failure and history.passed_description is None:
             max_tower_count = len(towers) + self._count_unreported_towers(fleet, release, reports, towers)
             if not _find_failed_vote(regressions, min(max_tower_count, MAX_GROUP_SIZE), stuck_count):
                 failure, is_failure_open = None, True
         if self._has_new_hub_model:
             failure = failure or _find_weighted_failure(fleet, regressions, active, machines)
-        failure = failure or _find_pooled_cost_failure([compared[key] for key in active], self._tower_deviation)
+        if not is_alone:
+            failure = failure or _find_pooled_cost_failure([compared[key] for key in active], self._tower_deviation)
         silent_count = sum(key not in reports and key in fleet.towers_by_id for key in history.member_ids)
         evidence = self._count_votes(len(towers), lost_count, passed, len(failed_ids), failure)
         evidence = evidence._replace(
@@ -216,8 +232,29 @@ class TrialEvaluator:
             lost_ids = history.group_member_ids.intersection(key for _, key in self._groups[name])
             lost_count = self._count_lost_members(fleet, lost_ids, reports)
             vote = self._evaluate_group(fleet, group, lost_count, compared, group_regressions, age_s)
-            evidence = _add_group_vote(evidence, name, vote)
+            indices = [self._earlier_waves.get(key, -1) for key in group or lost_ids]
+            evidence = _add_group_vote(evidence, name, vote._replace(wave_index=statistics.mode(indices or [None])))
         return evidence
+
+    def _record_disturbances(self, fleet: Fleet, towers: Mapping[str, checks.TrialReports], machines: Reports) -> None:
+        """A surge explains no hub error, and no miss of a hub model that the machines have measured as slower."""
+        if self.baseline.is_learned_step:
+            return
+        loaded_ids = {key for key, machine in machines.items() if self.trial.generation in machine.newest.loads}
+        for key, reports in towers.items():
+            tower = reports.current
+            tower_ratio, hub_ratio = compute_work_ratios(reports)
+            explained: list[TowerCheck] = [
+                *(check for check in (_LATE_DECISIONS, _SHED_ROWS) if is_surge(check, reports, tower_ratio)),
+                *(check for check in (_QUEUE_MISSES, _UNANSWERED) if is_surge(check, reports, hub_ratio)),
+            ]
+            is_hub_loading = not tower.is_parent_standby and loaded_ids.isdisjoint(
+                machine.id for machine in fleet.get_hub(key).machines
+            )
+            if is_outage(tower, fleet.telemetry.report_interval_s, is_hub_loading):
+                explained += _QUEUE_MISSES, _UNANSWERED, _ALL_MISSES
+            for check in explained:
+                self._undisturbed.record_disturbance(check, key, tower)
 
     def _select_active(self, towers: Reports) -> Reports:
         return {key: tower for key, tower in towers.items() if tower.generation == self.trial.generation}
@@ -231,7 +268,7 @@ class TrialEvaluator:
             for check, by_tower in all_regressions.items()
         }
         failed_ids = {tower_id for by_tower in regressions.values() for tower_id in by_tower}
-        passed = {key: active[key] for key in active if key not in failed_ids and self._can_pass(compared[key])}
+        passed = {key: active[key] for key in active if key not in failed_ids and self._can_pass(key, compared[key])}
         return regressions, failed_ids, passed
 
     def _evaluate_group(
@@ -324,6 +361,10 @@ class TrialEvaluator:
                 group[tower_id] = tower
                 if len(group) == MAX_GROUP_SIZE and (group is controls or release.canary is None):
                     break
+        # A wave of one tower votes together with the earlier ones, so that one tower decides no trial of several.
+        if len({*towers, *self.history.member_ids}.difference(self._earlier_waves)) == 1:
+            earlier_ids = (key for key in self._earlier_waves if key in reports and self._has_traffic(reports[key]))
+            towers |= {key: reports[key] for key in itertools.islice(earlier_ids, LABEL_SAMPLE_SIZE)}
         first_ranks = self._ranks[: 2 * MAX_GROUP_SIZE]
         assigned_ids = (key for rank, key in first_ranks if release.canary is None or rank < release.canary_rank_limit)
         samples = [towers]
@@ -401,13 +442,12 @@ class TrialEvaluator:
         name = f"share of failed requests ({', '.join([*codes, 'non_finite'])})"
         result = [TowerCheck(name, MAX_ERROR_INCREASE, errors, REQUEST_COUNTERS, MAX_ERROR_TOWER_SHARE)]
         if manifest.lineage != baseline.lineage:
-            result.append(TowerCheck("share of failed requests", MAX_OUTAGE_INCREASE, ERROR_COUNTERS, REQUEST_COUNTERS))
-            late = ("fallbacks_total:local_deadline", "client_errors_total:overloaded")
-            result.append(checks.DeadlineCheck("share of late decisions", MAX_LATE_INCREASE, late, REQUEST_COUNTERS))
-            result.append(_SHED_ROWS)
+            errors = tuple(counter for counter in ERROR_COUNTERS if counter != _OVERLOADED)
+            result.append(TowerCheck("share of failed requests", MAX_OUTAGE_INCREASE, errors, REQUEST_COUNTERS))
+            result += (_LATE_DECISIONS, _SHED_ROWS) if self._has_new_tower_model else ()
         # Without control towers, drift would reject the learned generation that adapts to it. A comparison with
         # its parent on the same rows has no such bias.
-        if self.trial.stage == "canary" or not self.baseline.was_compared_by_core:
+        if self._has_new_tower_model and (self.trial.stage == "canary" or not self.baseline.was_compared_by_core):
             loss_check = checks.LossCheck(
                 "log loss on reported outcomes",
                 MAX_RELATIVE_LOSS_INCREASE,
@@ -424,17 +464,20 @@ class TrialEvaluator:
             )
         return result
 
-    def _can_pass(self, reports: checks.TrialReports) -> bool:
+    def _can_pass(self, tower_id: str, reports: checks.TrialReports) -> bool:
         """A new hub model does not pass while its unanswered share is over the limit, even if not yet significantly."""
         is_learned, tower = self.baseline.is_learned_step, reports.current
         baseline_share = _UNANSWERED.measure_generation(reports.baseline).mean if reports.baseline else 0.0
         max_share = min(baseline_share + MAX_OUTAGE_INCREASE, 1)
+        undisturbed = self._undisturbed.select_reports(_UNANSWERED, tower_id, reports).current
+        unanswered = _UNANSWERED.measure_generation(undisturbed)
+        unanswered = unanswered if unanswered.size >= MIN_SAMPLE_SIZE else _UNANSWERED.measure_generation(tower)
         return (
             tower.report_count >= (2 if is_learned else 3)  # A DeadlineCheck needs two intervals.
             and (tower.newest if is_learned else tower.previous).generation_decisions >= self._min_decision_count
             and not checks.is_replay_awaited(tower)
             and (is_learned or not checks.is_comparison_awaited(reports))
-            and not (self._has_new_hub_model and _UNANSWERED.measure_generation(tower).mean >= max_share)
+            and not (self._has_new_hub_model and unanswered.mean >= max_share)
         )
 
     def _count_votes(
@@ -479,7 +522,9 @@ def _add_group_vote(evidence: Evidence, name: str, vote: Evidence) -> Evidence:
     if evidence.result == "failed" or vote.result == "passed":
         return evidence
     if vote.result == "failed" or evidence.result == "passed":
-        evidence = evidence._replace(result=vote.result, description=f"in {name}, {vote.description}")
+        evidence = evidence._replace(
+            result=vote.result, description=f"in {name}, {vote.description}", wave_index=vote.wave_index
+        )
     return evidence._replace(
         is_transferring=evidence.is_transferring or vote.is_transferring,
         is_rollout_stuck=evidence.is_rollout_stuck or vote.is_rollout_stuck,

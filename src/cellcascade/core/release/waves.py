@@ -11,9 +11,20 @@ from cellcascade.core.release.selection import count_canaries, rank_towers
 from cellcascade.errors import InputError
 from cellcascade.generation.history import RolloutProgress, WaveProgress
 from cellcascade.generation.operator_messages import RolloutPlan
-from cellcascade.generation.rollout import CANARIES, Rollout, TowerSet, Wave, build_tower_set
+from cellcascade.generation.rollout import (
+    ALL_TOWERS,
+    CANARIES,
+    Rollout,
+    TowerSet,
+    Wave,
+    build_tower_set,
+    compute_short_hash,
+)
 
 MAX_WAVE_COUNT = 16
+"""Of `promote SELECTOR`."""
+MAX_CANDIDATE_COUNT = 100
+"""A group's sample is drawn from this many of its towers, which bounds the time of one evaluation."""
 MAX_SHADOW_TOWER_COUNT = 256
 """More towers would not narrow the result's interval enough to pay for their downloads and reports."""
 
@@ -40,7 +51,7 @@ def start_rollout(plan: RolloutPlan, number: int, fleet: Fleet, busy_ids: Collec
     return Rollout(
         generation=number,
         first_generation=number,
-        waves=(Wave(plan.selector, len(tower_ids)),),
+        waves=(_build_wave(plan.selector, tower_ids, fleet, number),),
         towers=build_tower_set(tower_ids, fleet.towers_by_id),
         is_held=plan.is_held and not plan.is_shadow,
         is_shadow=plan.is_shadow,
@@ -48,13 +59,13 @@ def start_rollout(plan: RolloutPlan, number: int, fleet: Fleet, busy_ids: Collec
 
 
 def add_wave(rollout: Rollout, selector: str, fleet: Fleet) -> Rollout:
-    if len(rollout.waves) >= MAX_WAVE_COUNT:
-        raise InputError(f"a rollout has at most {MAX_WAVE_COUNT} waves before `promote` without a selector")
+    if len(rollout.waves) > MAX_WAVE_COUNT:
+        raise InputError(f"a rollout has at most {MAX_WAVE_COUNT} further waves before `promote` without a selector")
     earlier_ids = list_members(rollout.towers, fleet)
     if not (added_ids := _select_tower_ids(fleet, selector) - earlier_ids):
         raise InputError(f"every tower with {selector} is in an earlier wave of generation {rollout.generation}")
     towers = build_tower_set(earlier_ids | added_ids, fleet.towers_by_id)
-    return replace(rollout, waves=(*rollout.waves, Wave(selector, len(added_ids))), towers=towers, has_passed=False)
+    return rollout.add_wave(_build_wave(selector, added_ids, fleet, rollout.generation), towers)
 
 
 def describe_rollout(state: CoreState, fleet: Fleet) -> RolloutProgress | None:
@@ -79,23 +90,35 @@ def list_members(towers: TowerSet, fleet: Fleet) -> set[str]:
     return {tower_id for tower_id in fleet.towers_by_id if tower_id in towers}
 
 
-def split_waves(rollout: Rollout, fleet: Fleet) -> tuple[dict[str, set[str]], set[str]]:
-    """Return the towers of the earlier waves by selector, and those of the last wave.
+def split_waves(rollout: Rollout, fleet: Fleet) -> tuple[dict[str, int | None], set[str]]:
+    """Return the towers of the earlier waves, each with the index of the wave that it votes for, and those of the last.
 
-    This uses the current labels. A change of them affects only which towers vote together.
+    If the earlier waves have all towers, those vote on the last one too.
     """
-    remaining_ids = set(fleet.towers_by_id) if rollout.is_complete else list_members(rollout.towers, fleet)
-    all_ids, earlier = set(remaining_ids), dict[str, set[str]]()
-    for selector in dict.fromkeys(wave.selector for wave in rollout.waves[:-1] if wave.selector != CANARIES):
-        towers = [fleet.towers_by_id[key] for key in remaining_ids]
-        earlier[selector] = {tower.id for tower in select_towers(towers, selector, is_strict=False)}
-        remaining_ids -= earlier[selector]
-    if rollout.waves[0].selector == CANARIES and len(rollout.waves) > 1 and not rollout.is_complete:
-        # No selector names the canaries, so those that the last one matches vote with the last wave.
-        towers = [fleet.towers_by_id[key] for key in remaining_ids]
-        last_ids = {tower.id for tower in select_towers(towers, rollout.waves[-1].selector, is_strict=False)}
-        earlier[CANARIES], remaining_ids = remaining_ids - last_ids, last_ids
-    return earlier, remaining_ids or all_ids
+    all_ids = set(fleet.towers_by_id) if rollout.is_complete else list_members(rollout.towers, fleet)
+    indices = {key: index for index, wave in enumerate(rollout.waves[:-1]) for key in wave.sample_hashes}
+    earlier = {key: indices.get(compute_short_hash(key)) for key in all_ids if key in rollout.earlier_towers}
+    return earlier, (all_ids - earlier.keys()) or all_ids
+
+
+def describe_wave(selector: str) -> str:
+    return "the wave " + {CANARIES: "of canaries", ALL_TOWERS: "of all other towers"}.get(selector, selector)
+
+
+def record_failed_wave(state: CoreState, number: int, index: int | None) -> CoreState:
+    """Mark wave `index` in the record of the rejected import `number`, and name it in the reason if it has several."""
+    record = state.get_record(number)
+    if record is None or not record.waves or record.verdict != "rejected" or index is None:
+        return state
+    waves, name = list(record.waves), describe_wave(record.waves[index].selector)
+    waves[index] = replace(waves[index], result="failed")
+    reason = record.reason if len(waves) == 1 or name in record.reason else f"in {name}, {record.reason}"
+    return state.update_record(number, waves=tuple(waves), reason=reason)
+
+
+def _build_wave(selector: str, tower_ids: Collection[str], fleet: Fleet, number: int) -> Wave:
+    sample_ids = [key for _, key in rank_towers(fleet, number) if key in tower_ids][:MAX_CANDIDATE_COUNT]
+    return Wave(selector, len(tower_ids), tuple(map(compute_short_hash, sample_ids)))
 
 
 def _select_tower_ids(fleet: Fleet, selector: str) -> set[str]:

@@ -123,8 +123,13 @@ def validate_served_import(
     model's loss most.
     If `tower_count` is above 1, the rows of one tower can neither fail nor pass it, so two that disagree need a third.
     """
-    stored = LearningState(rounds=[item for item in decode_state(state).rounds if item.generation >= generation])
-    queued = weight_by_traffic(remove_outliers(decode_samples(queued_samples, pair)), pair)
+    learning_state = decode_state(state)
+    stored = LearningState(rounds=[item for item in learning_state.rounds if item.generation >= generation])
+    # An import that the last rollback has restored may get no samples of a later generation, as during a pause.
+    rollback = learning_state.rollback_generation or 0
+    discarded = range(1, rollback + (generation > rollback))
+    samples = [item for item in decode_samples(queued_samples, pair) if item.origin.first_generation not in discarded]
+    queued = weight_by_traffic(remove_outliers(samples), pair)
     stored.add_round(generation, queued, pair, compute_import_row_limit(pair))
     if not (served := stored.get_rows(pair)):
         return ServedModelResult(False)

@@ -286,13 +286,10 @@ class PeerCertificate:
             peer = Peer(holder_id, Role.OPERATOR, operator_role) if operator_role else Peer(holder_id, Role(unit))
         except (KeyError, ValueError) as error:
             raise RejectedError(f"certificate subject {subject} names no node ID and role") from error
-        return cls(
-            peer,
-            f"{int(serial, 16):x}",
-            ssl.cert_time_to_seconds(not_after),
-            issuer.get("commonName", ""),
-            format_group_serial(peer.node_id, int(subject.get("generationQualifier", 0))),
-        )
+        serial, issuer_name = f"{int(serial, 16):x}", issuer.get("commonName", "")
+        group_serial = format_group_serial(peer.node_id, int(subject.get("generationQualifier", 0)))
+        peer = Peer(peer.node_id, peer.role, peer.operator_role, (serial, group_serial, issuer_name))
+        return cls(peer, serial, ssl.cert_time_to_seconds(not_after), issuer_name, group_serial)
 
     def check_membership(self, fleet: Fleet) -> None:
         """Raise RejectedError if the certificate is revoked or expired, or if `fleet` does not list its node."""

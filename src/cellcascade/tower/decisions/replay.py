@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import math
+import time
 from collections.abc import Awaitable, Callable, Generator
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
-from cellcascade.background.jobs import run_long_job
+from cellcascade.background.jobs import run_long_job, run_to_completion
 from cellcascade.background.objects import BackgroundObject
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.waiting import CancelScope
@@ -24,6 +27,8 @@ LoadBaseline = Callable[[int, int], Awaitable[tuple[Manifest, Model] | None]]
 
 _COMPARED_ROW_COUNT = 256
 _POLL_INTERVAL_S = 0.2
+_TIMED_ROW_COUNT = 32
+_TIMED_CALL_COUNT = 5
 
 
 @dataclass
@@ -80,7 +85,10 @@ class RequestReplay:
         self._pending = comparison
         self.on_earlier_model(comparison.earlier_model if comparison else None)
         self._context.metrics.update(
-            replayed_rows=0, replayed_low_confidence_increase=0, replayed_baseline=baseline_number
+            replayed_rows=0,
+            replayed_low_confidence_increase=0,
+            replayed_baseline=baseline_number,
+            replayed_time_percent=0,
         )
 
     async def _compare_with_baseline(self) -> None:
@@ -119,8 +127,12 @@ class RequestReplay:
             self._context.metrics.update(
                 replayed_rows=comparison.row_count, replayed_low_confidence_increase=max(comparison.increase, 0)
             )
-            if comparison.row_count == _COMPARED_ROW_COUNT:
-                self._pending = None  # This frees the earlier model.
+        if comparison.earlier_model and comparison.row_count == len(rows):
+            percent = await run_long_job(cpu_share, _compare_times, comparison.model, comparison.earlier_model, rows)
+            if comparison is self._pending:
+                self._context.metrics["replayed_time_percent"] = percent
+        if comparison is self._pending and comparison.row_count == _COMPARED_ROW_COUNT:
+            self._pending = None  # This frees the earlier model.
 
 
 def _plan_comparison(model: TowerModel, earlier: TowerModel, earlier_rows: list[AnsweredRow]) -> _Comparison | None:
@@ -166,12 +178,31 @@ def _count_change(
     A value that equals its new default was sent or omitted. With `default_rows`, a row must have low confidence in
     both cases, so that a default which makes the new generation weak does not lower the confidence of `model` too.
     """
-    decision_types, rows, answered_flags = zip(*requests, strict=True)
-    types = np.array(decision_types, np.uint8)
-    features = np.frombuffer(b"".join(rows), np.float32).reshape(len(rows), -1)[:, : model.value.feature_count]
+    types, features = _decode_requests(model.value, requests)
     _, _, is_low = yield from evaluate_rows(model.value, types, features.copy())
     if default_rows:
         new_row, earlier_row = default_rows
         earlier_features = np.where((features == new_row) & ~np.isnan(earlier_row), earlier_row, features)
         is_low = is_low & (yield from evaluate_rows(model.value, types, earlier_features))[2]
-    return int(is_low.sum()) - answered_flags.count(True)
+    return int(is_low.sum()) - sum(was_low for _, _, was_low in requests)
+
+
+def _compare_times(
+    model: BackgroundObject[ServedModel], earlier_model: BackgroundObject[ServedModel], requests: list[AnsweredRow]
+) -> Generator[None, None, int]:
+    """Return the time of the fastest call of `model`, in percent of that of `earlier_model` on the same rows."""
+    requests, times_s = (requests * _TIMED_ROW_COUNT)[:_TIMED_ROW_COUNT], [math.inf, math.inf]
+    for _ in range(_TIMED_CALL_COUNT):
+        for index, item in enumerate((model.value, earlier_model.value)):
+            types, features = _decode_requests(item, requests)
+            start_s = time.perf_counter()
+            run_to_completion(evaluate_rows(item, types, features.copy()))
+            times_s[index] = min(times_s[index], time.perf_counter() - start_s)
+            yield
+    return math.ceil(100 * times_s[0] / times_s[1])
+
+
+def _decode_requests(model: ServedModel, requests: list[AnsweredRow]) -> tuple[NDArray[np.uint8], Floats]:
+    decision_types, rows, _ = zip(*requests, strict=True)
+    features = np.frombuffer(b"".join(rows), np.float32).reshape(len(rows), -1)[:, : model.feature_count]
+    return np.array(decision_types, np.uint8), features

@@ -10,8 +10,10 @@ import pytest
 
 from cellcascade.admin.training_data.dataset import load_dataset
 from cellcascade.cli import samples
+from cellcascade.cli.models import train_models
 from cellcascade.errors import InputError
-from cellcascade.model.format.rows import concatenate_rows, encode_rows
+from cellcascade.model.format.files import read_model_pair
+from cellcascade.model.format.rows import concatenate_rows, encode_rows, select_rows
 from cellcascade.model.format.rows_csv import read_rows_csv
 from cellcascade.model.format.schema_file import read_schema_file
 from cellcascade.model.schema import InputSpec, OutputSpec, Schema
@@ -62,8 +64,16 @@ def test_file_is_read_back_bit_for_bit_and_has_no_formula(tmp_path, monkeypatch,
     assert path.stat().st_mode & 0o077 == 0
 
 
-def test_training_keeps_the_names_the_class_order_and_the_costs(tmp_path, monkeypatch):
-    schema, path = Schema((VECTOR,), OUTPUTS), tmp_path / "rows.csv"
+@pytest.mark.parametrize(
+    "inputs",
+    [
+        (VECTOR,),
+        (InputSpec("features", "float32", (3,)),),
+        (InputSpec("history", "float32", (2, 3)), InputSpec("cell", "int64", ()), VECTOR),
+    ],
+)
+def test_training_keeps_the_inputs_the_class_order_and_the_costs(tmp_path, monkeypatch, inputs):
+    schema, path = Schema(inputs, OUTPUTS), tmp_path / "rows.csv"
     export_rows(monkeypatch, path, schema)
 
     dataset = load_dataset(None, path, 0, read_schema_file(tmp_path / "rows.csv.schema.toml"))
@@ -71,6 +81,27 @@ def test_training_keeps_the_names_the_class_order_and_the_costs(tmp_path, monkey
     assert dataset.schema == schema and not list_breaking_changes(dataset.schema, schema)
     rows = concatenate_rows([dataset.training_rows, dataset.evaluation_rows])
     assert encode_rows(rows) == encode_rows(draw_rows(schema))
+
+
+def test_export_of_one_decision_type_trains_a_model_that_replaces_the_released_one(tmp_path, monkeypatch):
+    schema, path = Schema((VECTOR, InputSpec("cell", "int64", ())), OUTPUTS), tmp_path / "rows.csv"
+    rows = select_rows(draw_rows(schema), slice(0, None, 2))
+    monkeypatch.setattr(samples, "call_core", lambda *arguments: (rows, schema))
+    samples.export_samples(path)
+
+    train_models(tmp_path, rows=path, schema=tmp_path / "rows.csv.schema.toml", hub_widths="8", steps=4)
+
+    paths = ([str(tmp_path / f"{role}.safetensors")] for role in ("tower", "hub"))
+    assert read_model_pair(*paths)[1].model.schema == Schema(schema.inputs, OUTPUTS[:1])
+
+
+def test_derived_column_names_are_no_names(tmp_path, monkeypatch):
+    export_rows(monkeypatch, path := tmp_path / "rows.csv", Schema((InputSpec("features", "float32", (2,)),), OUTPUTS))
+    path.write_text(path.read_text().replace("interference,-1", "interference,0"))
+    assert load_dataset(None, path, 0).schema.inputs[0].value_names == ()
+    path.write_text("decision_type,label,rsrp,speed\nhandoff,stay,1,2\n")
+    stored = Schema((InputSpec("features", "float32", (2,), value_names=("features_0", "features_1")),), OUTPUTS)
+    assert read_rows_csv(path, stored).features.tolist() == [[1, 2]]
 
 
 @pytest.mark.parametrize("names", [("Label", "x"), ("a b", "A-B"), ("hub_probability_0", "x")])

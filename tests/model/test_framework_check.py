@@ -122,6 +122,13 @@ def test_invalid_probability_column_is_refused_by_name(tmp_path, column, value, 
         )
 
 
+def test_refusal_names_a_column_of_large_ids(tmp_path, monkeypatch):
+    monkeypatch.setitem(globals(), "FEATURES", FEATURES + np.array([0, 0, 2**23]))
+    rows_path = write_rows(tmp_path, tower_probability_0=LOGISTIC.predict_proba(FEATURES)[:, 1])
+    with pytest.raises(InputError, match=r"The values of \w+ exceed 8,388,608.*round a tree model's thresholds down"):
+        compare_files(save_model(tmp_path, convert_classifier(LOGISTIC)), rows_path)
+
+
 def test_only_names_in_both_files_or_a_common_origin_prove_the_class_order(tmp_path):
     named = save_model(tmp_path, convert_classifier(LogisticRegression().fit(FEATURES, np.array(["a", "b"])[LABELS])))
     unnamed = save_model(tmp_path, convert_classifier(LOGISTIC), "unnamed")

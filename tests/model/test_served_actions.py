@@ -5,25 +5,39 @@ import itertools
 
 import numpy as np
 import pytest
+from msgspec import convert
 from msgspec.structs import replace
 
+from cellcascade.background.jobs import run_to_completion
 from cellcascade.config.learning import LearningSettings
+from cellcascade.errors import InputError
 from cellcascade.lab.bench.quality.fleet import LearningFleet
 from cellcascade.model.format.files import read_model_pair, write_model_pair
 from cellcascade.model.format.rows import select_rows
-from cellcascade.model.publication import calibrate_pair, prepare_model_pair
+from cellcascade.model.format.schema_file import SchemaFile
+from cellcascade.model.onnx.training import train_graph
+from cellcascade.model.publication import (
+    calibrate_pair,
+    declare_schema,
+    ensure_compatible_schema,
+    load_model_pair,
+    prepare_model_pair,
+)
 from cellcascade.model.schema import OutputSpec, create_implicit_schema
 from cellcascade.model.serving import gate as gate_module
 from cellcascade.model.serving.gate import ConfidenceGate
+from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.spec import DecisionType, Gate, Head, LabelledRows
 from cellcascade.model.training.action_costs import compare_costs, find_regression
 from cellcascade.model.training.distillation import attach_fallback_models
 from cellcascade.model.training.evaluation import PairAnswers
+from cellcascade.model.training.row_filter import mark_trainable_rows
 from cellcascade.model.training.scores import summarize_scores
+from cellcascade.model.training.update import compute_update
 from tests.model.onnx.test_combination import load_onto
 from tests.model.onnx_files import write_graph
 from tests.model.rare_class import declare_costs, draw_rare_rows, import_classifier, write_classifier
-from tests.model.synthetic import draw_rows, get_trained_pair
+from tests.model.synthetic import HEADS, draw_rows, get_trained_pair
 
 SETTINGS, COSTS = LearningSettings(), [[0, 1], [8, 0]]
 NEIGHBOUR_COSTS = [[0, 1, 1.2], [5, 0, 0.1], [5, 0.1, 0]]
@@ -166,3 +180,62 @@ def test_trained_hub_file_does_not_revert_the_released_costs(tmp_path):
     trained, released = (declare_costs(import_classifier(None), [[0, 1], [cost, 0]]) for cost in (2, 9))
     _, hub_path = write_model_pair(trained, tmp_path, "safetensors")
     assert load_onto(released, hub=[str(hub_path)]).pair.schema == released.schema
+
+
+TWO_HEADS = """(float[N, 3] x) => (float[N, 2] handoff, float[N, 2] interference) <int64[1] first = {0},
+    int64[1] second = {1}, int64 third = {2}, float[1, 2] w = {1, -1}, float[1, 2] v = {-1, 1},
+    float[2, 2] table = {0, 1, 1, 0}> {
+    a = Gather<axis = 1>(x, first) b = Gather<axis = 1>(x, second) cell = Gather<axis = 1>(x, third)
+    index = Cast<to = 7>(cell) offset = Gather(table, index) rate = Div(b, b) scores = MatMul(rate, w)
+    handoff = Add(scores, offset) interference = MatMul(a, v) }"""
+
+
+@pytest.mark.parametrize("file_format", [None, "onnx"])
+@pytest.mark.parametrize("trainable_patterns", [(), ("table", "v")])
+def test_undefined_head_affects_neither_the_answers_nor_the_training_of_the_other(
+    tmp_path, file_format, trainable_patterns
+):
+    sources = write_graph(tmp_path, TWO_HEADS)
+    pair = prepare_model_pair(*read_model_pair(sources, sources, trainable_patterns), SETTINGS)
+    if file_format:
+        sources = ([str(path)] for path in write_model_pair(pair, tmp_path, file_format))
+        pair = prepare_model_pair(*read_model_pair(*sources), SETTINGS)
+    rows = LabelledRows(np.uint8([1, 1, 0, 0]), np.float32([[1, 0, 0], [1, 1, 9]] * 2), np.zeros(4, np.uint8))
+    assert mark_trainable_rows(pair.tower, rows).tolist() == [True, True, False, False]
+    with np.errstate(over="raise", invalid="raise"):
+        update = run_to_completion(compute_update(pair.tower, train_graph, [select_rows(rows, slice(2))], 0.1))
+    assert np.isfinite(update).all() and np.abs(update).max() > 0.01
+
+
+def test_shorter_head_ignores_nan_in_the_other():
+    softmax = HeadSoftmax(HEADS)
+    assert softmax.compute_probabilities(np.float32([[np.nan] * 3 + [0, 0]]), np.uint8([1])).tolist() == [[0.5, 0.5, 0]]
+
+
+def test_default_of_a_new_category_is_one_that_the_model_knows(tmp_path):
+    categories = 3, 7, 20, 78
+    text = f"""(float[N, 2] x) => (float[N, 2] handoff) <float[2, 2] w = {{1, 0, 0, 1}}, int64[1] second = {{1}},
+        float[{len(categories)}] known = {{{str(categories)[1:-1]}}}, int64[1] one = {{1}}> {{
+        band = Gather<axis = 1>(x, second) is_equal = Equal(band, known) matches = Cast<to = 7>(is_equal)
+        count = ReduceSum(matches, one) quotient = Div(one, count) offset = Cast<to = 1>(quotient)
+        scores = MatMul(x, w) handoff = Add(scores, offset) }}"""
+    features = np.float32(np.column_stack([np.linspace(0, 1, 400), np.resize(categories, 400)]))
+    rows, sources = (
+        LabelledRows(np.zeros(400, np.uint8), features, np.zeros(400, np.uint8)),
+        write_graph(tmp_path, text),
+    )
+    pair = prepare_model_pair(*read_model_pair(sources, sources, read_rows=lambda _: rows), SETTINGS)
+    current = create_implicit_schema(1, {"handoff": 2})
+    assert ensure_compatible_schema(pair, current, rows).schema.inputs[0].defaults == (20,)
+    declared = declare_schema(pair, convert({"inputs": {"features": {"defaults": [4]}}}, SchemaFile))
+    with pytest.raises(InputError, match="the tower model fails on 400 of 400 handoff calibration rows"):
+        ensure_compatible_schema(declared, current, rows)
+
+
+def test_one_file_for_both_models_proves_the_class_order(tmp_path):
+    first, second = (write_classifier(tmp_path / f"{seed}.onnx", None, seed) for seed in (0, 1))
+    for hub, expected in ((first, ()), (second, (DecisionType.HANDOFF,))):
+        assert (
+            load_model_pair([first], [hub], SchemaFile(), None, SETTINGS, lambda: None).list_unproven_types()
+            == expected
+        )

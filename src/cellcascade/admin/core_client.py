@@ -220,6 +220,7 @@ class CoreClient:
         on_action_changes: Callable[[messages.ActionChanges], None] = lambda changes: None,
         on_commit: Callable[[int], None] = lambda generation: None,
         on_hub_progress: ProgressCallback | None = None,
+        removed_types: tuple[DecisionType, ...] = (),
     ) -> int:
         """Upload the blobs of `pair` that the core lacks, and return the new generation once a write quorum stores it.
 
@@ -238,6 +239,7 @@ class CoreClient:
             label,
             sources,
             plan=plan,
+            removed_types=removed_types,
         )
         total_bytes = sum(ref.size_bytes for ref in contents)
         timeout_s = compute_disk_timeout_s(total_bytes)

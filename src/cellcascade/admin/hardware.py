@@ -1,7 +1,7 @@
 """The hardware that a fleet needs for a pair of models, from their measured or estimated cost."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -9,6 +9,7 @@ import msgspec
 from cellcascade.admin.serving_path import predict_tower_cores, predict_worker_rows_per_s, sum_demand
 from cellcascade.config.capacity import CapacitySettings
 from cellcascade.config.fleet import Fleet, Hub, Tower
+from cellcascade.model.format.files import KeptModel
 from cellcascade.model.hardware import (
     TOWER_UTILIZATION,
     Requirement,
@@ -85,11 +86,12 @@ def select_pair_hardware(
     tower_precision: Precision | None = None,
     hub_precision: Precision | None = None,
     hub_device: Device | None = None,
-    kept_roles: Collection[str] = (),
+    kept_models: Mapping[str, KeptModel | None] | None = None,
+    is_estimate: bool = False,
 ) -> PairHardware:
     """Select what is not given, for the busiest tower, and for an avalanche while a machine of a hub is down.
 
-    A model in `kept_roles` is already in service, and keeps its precision and device unless one is given.
+    `kept_models` are by role. What they answer keeps its precision and device, unless one is given.
     """
     worker_rows_per_s = max(
         _compute_machine_demand(fleet, hub) / min(machine.worker_count for machine in hub.machines)
@@ -99,10 +101,12 @@ def select_pair_hardware(
     hub = Requirement(worker_rows_per_s, hub_precision, hub_device, count_worker_cores(fleet))
 
     def select_model(role: str, requirement: Requirement) -> Selection:
-        for_hub = role == "hub"
-        if role in kept_roles and not (requirement.precision or requirement.device):
-            return measure_model(pair.hub if for_hub else pair.tower, for_hub, requirement.core_count)
-        return select_hardware(pair, for_hub, requirement, rows)
+        for_hub, kept = role == "hub", (kept_models or {}).get(role)
+        model = pair.hub if for_hub else pair.tower
+        is_whole = kept and len(kept.decision_types) == len(model.spec.heads)
+        if is_whole and not (requirement.precision or requirement.device):
+            return measure_model(model, for_hub, requirement.core_count)
+        return select_hardware(pair, for_hub, requirement._replace(kept=kept, is_estimate=is_estimate), rows)
 
     return PairHardware(select_model("tower", tower), select_model("hub", hub))
 

@@ -104,10 +104,16 @@ def train_models(
             pair = train_pair(all_rows)
             pair = dataclasses.replace(pair, gates=mark_resampled_types(pair.gates, all_rows))
     tower_path, hub_path = write_model_pair(pair, output_directory, FileFormat.SAFETENSORS)
-    names = dataset.schema.inputs[0].value_names
+    names = [
+        name
+        for item in dataset.schema.inputs
+        for name in item.list_value_names()
+        for _ in range(item.column_count // item.value_count)
+    ]
+    used_names = set(itertools.compress(names, ~transform.is_constant) if transform else names)
     columns = {
-        "constant_columns": list(itertools.compress(names, transform.is_constant)) if transform else [],
-        "ranked_columns": [names[index] for index in transform.rank_maps] if transform else [],
+        "constant_columns": [name for name in dict.fromkeys(names) if name not in used_names],
+        "ranked_columns": list(dict.fromkeys(names[index] for index in transform.rank_maps)) if transform else [],
     }
     lists = {"Ignored, because constant": columns["constant_columns"], "Read by rank": columns["ranked_columns"]}
     lists |= {f"Classes of {item.name}": list(item.class_names) for item in pair.schema.outputs if item.has_class_names}
@@ -214,8 +220,8 @@ def publish_models(
             publication.check_predictive_power(pair, rows)
             check_tower_actions(pair, released, rows)
         progress.update(task, description="Timing the models")
-        kept_roles = [role for role, files in (("tower", tower), ("hub", hub)) if not files]
-        hardware = select_pair_hardware(settings, pair, rows, tower_precision, hub_precision, hub_device, kept_roles)
+        kept = {role: model.kept for role, model in loaded.models.items()}
+        hardware = select_pair_hardware(settings, pair, rows, tower_precision, hub_precision, hub_device, kept)
         sources = released.list_part_sources(loaded, allow_stale_export=allow_stale_export)
         pair = ModelPair(hardware.tower.model, hardware.hub.model, pair.gates)
 
@@ -247,6 +253,7 @@ def publish_models(
                 show_upload,
                 compute_schema_hash(current),
                 unproven_types=loaded.list_unproven_types() if rows is None else (),
+                removed_types=loaded.list_removed_types(),
                 label=label,
                 sources=sources,
                 plan=plan,

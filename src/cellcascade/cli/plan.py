@@ -41,7 +41,7 @@ def show_plan(
     settings = load_fleet(fleet)
     if tower and hub:
         pair = prepare_model_pair(*read_model_pair(tower, hub, schema_file=read_schema_file(schema)), settings.learning)
-        selected = hardware.select_pair_hardware(settings, pair)
+        selected = hardware.select_pair_hardware(settings, pair, is_estimate=True)
         settings = msgspec.structs.replace(settings, capacity=describe_capacity(pair.tower.spec, pair.hub.spec))
         plan = plan_fleet(settings, (hardware.create_profile(selected.tower), hardware.create_profile(selected.hub)))
         serving = hardware.describe_hardware(settings, selected)

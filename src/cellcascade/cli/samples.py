@@ -47,12 +47,13 @@ def export_samples(
         if item.exists() and not overwrite:
             raise InputError(f"{item} already exists; name a new file, or pass --overwrite")
     rows, schema = call_core(fleet, credentials, fetch_labelled_rows)
-    for item, text in ((path, format_rows_csv(rows, schema)), (schema_path, format_training_schema(schema))):
+    counts = {item.name: int((rows.decision_types == DecisionType[item.name.upper()]).sum()) for item in schema.outputs}
+    schema_text = format_training_schema(schema, [name for name, count in counts.items() if count])
+    for item, text in ((path, format_rows_csv(rows, schema)), (schema_path, schema_text)):
         try:
             write_private_file(item, text.encode())
         except OSError as error:
             raise InputError(f"cannot write {item}: {error.strerror}") from error
-    counts = {item.name: int((rows.decision_types == DecisionType[item.name.upper()]).sum()) for item in schema.outputs}
     command = ["cellcascade", "train", "--rows", str(path), "--schema", str(schema_path), "--output", "models"]
     print_result(
         as_json,

@@ -85,6 +85,8 @@ class PublishRequest(msgspec.Struct, frozen=True):
     plan: RolloutPlan | None = None
     promoted_shadow: int = 0
     """The generation whose shadow run this import ends, because it has the same models."""
+    removed_types: tuple[DecisionType, ...] = ()
+    """The decision types that the pair lacks on purpose. The core refuses it if the fleet serves any other."""
 
     @property
     def content_hash(self) -> str:

@@ -19,6 +19,7 @@ _MAX_BORDER_SHARE = 0.05
 """Of rows on a tree's threshold, where the framework's float64 and the file's float32 may take different branches."""
 _RELATIVE_INPUT_ERROR = 2.0**-21
 _PERTURBATION_COUNT = 8
+_MIN_INTEGER_SPACED_VALUE = 1 << 23
 
 
 def compare_with_framework(loaded: LoadedModel, role: str, schema: Schema, rows_file: RowsFile) -> list[str]:
@@ -48,9 +49,23 @@ def compare_with_framework(loaded: LoadedModel, role: str, schema: Schema, rows_
                 f"{_TOLERANCE} on {len(indices):,} of {len(rows):,} rows. For data row {mask.nonzero()[0][index] + 1}, "
                 f"it gives {_format_row(actual[index])} instead of {_format_row(targets[index])}. Either the export is "
                 "faulty, or the columns come from another model, class order or feature order"
+                + _describe_large_integers(rows.features, rows_file.parse_features(schema)[1], schema)
             )
         parts.append(part)
     return parts
+
+
+def _describe_large_integers(features: Floats, value_names: tuple[str, ...], schema: Schema) -> str:
+    """An export rounds a tree's threshold between two such values to one of them, which may take the other branch."""
+    is_large = (np.abs(features) >= _MIN_INTEGER_SPACED_VALUE).any(axis=0) & ~schema.is_integer_column
+    widths = [item.column_count // item.value_count for item in schema.inputs for _ in range(item.value_count)]
+    if not (names := np.repeat(value_names, widths)[is_large].tolist()):
+        return ""
+    return (
+        f". The values of {', '.join(names)} exceed {_MIN_INTEGER_SPACED_VALUE:,}, where float32 has no threshold "
+        "between two whole numbers: round a tree model's thresholds down before the export, as in docs/models.md, or "
+        "train it on small indices instead of IDs"
+    )
 
 
 def _compute_probabilities(model: Model, rows: LabelledRows, role: str, class_count: int) -> Floats:

@@ -1,5 +1,6 @@
 """Selects the precision and the device of a pair's models from their measured cost and accuracy."""
 
+import math
 import os
 import time
 from typing import NamedTuple
@@ -7,14 +8,21 @@ from typing import NamedTuple
 import numpy as np
 
 from cellcascade.errors import InputError
+from cellcascade.model.format.files import KeptModel
+from cellcascade.model.format.rows import concatenate_rows, select_rows
 from cellcascade.model.format.tensors import replace_spec
+from cellcascade.model.input_profile import LEVELS, MEDIAN, read_calibration_profile
+from cellcascade.model.litert.marker import is_served_by_litert
 from cellcascade.model.onnx.float16_emulation import emulate_float16
+from cellcascade.model.onnx.graph import LOGITS_NAME
+from cellcascade.model.onnx.head_values import map_dependent_types
 from cellcascade.model.onnx.quantization import find_quantizable_layers
 from cellcascade.model.onnx.session import OnnxRuntime
 from cellcascade.model.serving.cost import HUB_CALL_S, ModelCost, measure_cost, rotate_cpus
 from cellcascade.model.serving.int8_runtime import select_int8_runtime
+from cellcascade.model.serving.mlp import INPUT_SCALE_NAME
 from cellcascade.model.serving.runtime import Runtime, RuntimeOptions, build_graph, load_runtime
-from cellcascade.model.spec import Device, LabelledRows, Model, ModelPair, Precision
+from cellcascade.model.spec import DecisionType, Device, Gate, LabelledRows, Model, ModelPair, Precision
 from cellcascade.model.training.pair import draw_probe_features
 from cellcascade.model.training.precision import LIMITS_TEXT, PrecisionLoss, ReferenceAnswers
 
@@ -24,7 +32,8 @@ TOWER_UTILIZATION = 0.2
 """The share of one of this machine's cores above which a tower model is quantized. A 20 W tower is slower."""
 
 _MIN_QUANTIZATION_SPEEDUP = 1.25
-_SYNTHETIC_ROW_COUNT = 8192
+_SYNTHETIC_ROW_COUNT = 4096
+_MIN_REAL_ROW_COUNT = 100
 _THREADED_TIMING_COUNT = 7
 _EMULATED_GPU = RuntimeOptions(gpu_device="cpu")
 
@@ -36,6 +45,10 @@ class Requirement(NamedTuple):
     device: Device | None = None
     core_count: float = 1
     """The cores among which a hub worker may divide a call."""
+    kept: KeptModel | None = None
+    """The released model, if it still answers a decision type."""
+    is_estimate: bool = False
+    """Whether any synthetic rows suffice, because nothing is published."""
 
 
 class Selection(NamedTuple):
@@ -55,6 +68,12 @@ def compute_core_rows_per_s(cost: ModelCost, for_hub: bool) -> float:
 def select_hardware(pair: ModelPair, for_hub: bool, requirement: Requirement, rows: LabelledRows | None) -> Selection:
     """Prefer float32 on a CPU, then int8 on a CPU, then, for a hub model that misses the deadline on both, a GPU."""
     role, call_s = ("hub", HUB_CALL_S) if for_hub else ("tower", TOWER_CALL_S)
+    if (
+        (kept := requirement.kept)
+        and kept.model.spec.device == "gpu"
+        and not (requirement.precision or requirement.device)
+    ):
+        requirement = requirement._replace(device="gpu")
     if requirement.precision == "float16" and requirement.device is None and for_hub:
         requirement = requirement._replace(device="gpu")
     if requirement.precision == ("int8" if requirement.device == "gpu" else "float16"):
@@ -63,13 +82,13 @@ def select_hardware(pair: ModelPair, for_hub: bool, requirement: Requirement, ro
     selection = selector.select_cpu()
     is_too_slow = compute_core_rows_per_s(selection.cost, for_hub) == 0
     is_forced = requirement.device == "cpu" or requirement.precision == "int8"
-    if for_hub and (requirement.device == "gpu" or (is_too_slow and not is_forced)):
+    if for_hub and (requirement.device == "gpu" or (is_too_slow and not is_forced and not selector.lacks_rows)):
         return selector.select_gpu(selection)
-    if is_too_slow and not for_hub and requirement.precision is None:
+    if is_too_slow and (not for_hub or selector.lacks_rows) and requirement.precision is None:
         raise InputError(
             f"the {role} model takes {1000 * selection.cost.predict_duration_s(1):.1f} ms for one row on this machine, "
             f"and its deadline allows {1000 * call_s:g} ms ({'; '.join(selection.notes)}). Use a smaller model, or set "
-            "--tower-precision if the towers are faster"
+            f"--{role}-precision if the {role}s are faster"
         )
     return selection
 
@@ -107,40 +126,55 @@ def measure_precision_loss(pair: ModelPair, for_hub: bool, rows: LabelledRows) -
 
 
 class _Selector:
+    """A reduced precision is chosen only if each decision type whose answers it changes has passed a test."""
+
     def __init__(self, pair: ModelPair, for_hub: bool, requirement: Requirement, rows: LabelledRows | None) -> None:
+        self.lacks_rows = False
+        """Whether a reduced precision was left out because it could not be tested."""
         self._pair = pair
         self._for_hub = for_hub
         self._requirement = requirement
         self._rows = rows
         self._model = _reset_hardware(pair.hub if for_hub else pair.tower)
+        self._kept_types = set(requirement.kept.decision_types if requirement.kept else ())
 
     def select_cpu(self) -> Selection:
-        rows_per_s, precision, device, core_count = self._requirement
+        rows_per_s, precision, device, core_count, kept, _ = self._requirement
         exact = measure_model(self._model, self._for_hub, core_count)
-        exact_rows_per_s = compute_core_rows_per_s(exact.cost, self._for_hub)
-        if device == "gpu" or precision == "float32" or (precision is None and exact_rows_per_s > rows_per_s):
+        if device == "gpu" or precision == "float32":
             return exact
-        if precision is None:
+        graph, tensors = build_graph(self._model)
+        weight_names = set(find_quantizable_layers(graph.graph, tensors).values())
+        dependent_types = map_dependent_types(graph.graph, [LOGITS_NAME])
+        changed_types = {item for name in weight_names for item in dependent_types.get(name, ())}
+        kept_precision = self._find_kept_precision(changed_types)
+        is_required = "int8" in (precision, kept_precision)
+        if not is_required:
+            if (exact_rows_per_s := compute_core_rows_per_s(exact.cost, self._for_hub)) > rows_per_s:
+                return exact
             exact.notes.append(
                 f"float32 computes {exact_rows_per_s:,.0f} rows/s in time; the fleet needs {rows_per_s:,.0f}"
             )
-        model = self._model
-        graph, tensors = build_graph(model)
-        weight_names = set(find_quantizable_layers(graph.graph, tensors).values())
+            if kept_precision:
+                exact.notes.append("not used: int8 would change the answers of the kept decision type")
+                return exact
         if not weight_names:
             if precision == "int8":
                 raise InputError(
                     "int8 applies only to large Gemm and MatMul layers after the first; the model has none"
                 )
             return exact
-        features = self._rows.features if self._rows else draw_probe_features(self._pair, _SYNTHETIC_ROW_COUNT)
-        model, runtime_note = select_int8_runtime(model, features)
+        keeps_onnx_runtime = bool(
+            kept and kept_precision == "int8" and not is_served_by_litert(build_graph(kept.model)[0])
+        )
+        features = concatenate_rows([self._select_rows(gate)[0] for gate in self._pair.gates]).features
+        model, runtime_note = select_int8_runtime(self._model, features, keeps_onnx_runtime)
         quantized = measure_model(model, self._for_hub, core_count)
-        if precision is None and exact.cost.row_s < _MIN_QUANTIZATION_SPEEDUP * quantized.cost.row_s:
+        if not is_required and exact.cost.row_s < _MIN_QUANTIZATION_SPEEDUP * quantized.cost.row_s:
             return exact
         weight_count = sum(tensors[name].size for name in weight_names)
         description = f"int8 in {len(weight_names)} layers with {weight_count:,} weights"
-        is_accurate = self._check_accuracy(quantized.model, description, exact.notes)
+        is_accurate = self._check_accuracy(quantized.model, changed_types, description, exact.notes)
         return (
             quantized._replace(notes=list(dict.fromkeys([*exact.notes, *quantized.notes, runtime_note])))
             if is_accurate
@@ -151,27 +185,53 @@ class _Selector:
         exact = replace_spec(self._model, device="gpu")
         reduced, notes = replace_spec(exact, precision="float16"), cpu.notes
         load_runtime(exact, self._for_hub, _EMULATED_GPU)  # Refuses unsupported operators.
-        if self._requirement.precision == "float32":
+        if (self._requirement.precision or self._find_kept_precision(set(DecisionType))) in ("float32", "int8"):
             return Selection(exact, cpu.cost, notes)
-        return Selection(reduced if self._check_accuracy(reduced, "float16", notes) else exact, cpu.cost, notes)
+        is_accurate = self._check_accuracy(reduced, set(DecisionType), "float16", notes)
+        return Selection(reduced if is_accurate else exact, cpu.cost, notes)
 
-    def _check_accuracy(self, model: Model, description: str, notes: list[str]) -> bool:
+    def _find_kept_precision(self, changed_types: set[DecisionType]) -> Precision | None:
+        """Return the released precision if a kept decision type is in `changed_types`. A model has one precision."""
+        kept = self._requirement.kept
+        return kept.model.spec.precision if kept and self._kept_types & changed_types else None
+
+    def _check_accuracy(
+        self, model: Model, changed_types: set[DecisionType], description: str, notes: list[str]
+    ) -> bool:
+        role, is_chosen = "hub" if self._for_hub else "tower", self._requirement.precision is not None
+        is_kept = self._find_kept_precision(changed_types) == model.spec.precision
+        tested_types = changed_types - self._kept_types if is_kept else changed_types
         models = (self._pair.tower, model) if self._for_hub else (model, self._pair.hub)
-        pair = ModelPair(*models, self._pair.gates)
-        loss = measure_precision_loss(pair, self._for_hub, self._rows or _draw_synthetic_rows(pair))
-        note = f"{description} {loss}, on {'the calibration' if self._rows else 'synthetic'} rows"
-        if loss.limit_ratio <= 1:
-            notes.append(note)
-        elif self._requirement.precision is None:
-            notes.append(f"not used: {note}; {LIMITS_TEXT}")
-        else:
-            raise InputError(f"{note}; {LIMITS_TEXT}")
-        return loss.limit_ratio <= 1
+        results = []
+        for gate in (gate for gate in self._pair.gates if gate.decision_type in tested_types):
+            rows, source = self._select_rows(gate)
+            if source is None and not (is_chosen or self._requirement.is_estimate):
+                self.lacks_rows, label = True, gate.decision_type.label
+                results.append((math.inf, f"{description} cannot be tested without {label} rows in --calibration-rows"))
+                continue
+            loss = measure_precision_loss(ModelPair(*models, self._pair.gates), self._for_hub, rows)
+            note = f"{description} {loss}, on {source or 'synthetic'} {gate.decision_type.label} rows"
+            limit_ratio = math.inf if math.isnan(loss.limit_ratio) else loss.limit_ratio
+            results.append((limit_ratio, note if limit_ratio <= 1 else f"{note}; {LIMITS_TEXT}"))
+        limit_ratio, note = max(results, default=(0, f"{description}, as released"))
+        if limit_ratio > 1 and (is_chosen or is_kept):
+            hint = f". The kept decision type has that precision; --{role}-precision float32 changes both"
+            raise InputError(note + hint * (not is_chosen))
+        notes.append(note if limit_ratio <= 1 else f"not used: {note}")
+        return limit_ratio <= 1
 
-
-def _draw_synthetic_rows(pair: ModelPair) -> LabelledRows:
-    decision_types = np.resize(np.array([gate.decision_type for gate in pair.gates], np.uint8), _SYNTHETIC_ROW_COUNT)
-    return LabelledRows(decision_types, draw_probe_features(pair, _SYNTHETIC_ROW_COUNT), np.zeros_like(decision_types))
+    def _select_rows(self, gate: Gate) -> tuple[LabelledRows, str | None]:
+        """Return test rows of one decision type, and their source. It is None if real rows may have any other scale."""
+        if self._rows and (mask := self._rows.decision_types == gate.decision_type).sum() >= _MIN_REAL_ROW_COUNT:
+            return select_rows(self._rows, mask), "the calibration"
+        schema, features = self._pair.schema, draw_probe_features(self._pair, _SYNTHETIC_ROW_COUNT)
+        profile = read_calibration_profile(gate, schema)
+        levels = np.where(schema.is_integer_column, LEVELS[MEDIAN], np.random.default_rng(0).random(features.shape))
+        for column in np.flatnonzero(is_known := np.isfinite(profile).all(axis=0)):
+            features[:, column] = np.interp(levels[:, column], LEVELS, profile[:, column])
+        decision_types = np.full(len(features), gate.decision_type, np.uint8)
+        has_scale = is_known.all() or INPUT_SCALE_NAME in self._pair.hub.tensors
+        return LabelledRows(decision_types, features, np.zeros_like(decision_types)), "synthetic" if has_scale else None
 
 
 def _reset_hardware(model: Model) -> Model:

@@ -1,5 +1,6 @@
 """Turns the model files that an operator publishes into a checked, calibrated pair."""
 
+import dataclasses
 import functools
 import itertools
 import math
@@ -22,7 +23,12 @@ from cellcascade.model.input_profile import add_calibration_profiles
 from cellcascade.model.onnx.adapter import fit_adapter_scaling
 from cellcascade.model.onnx.training import check_trainable_tensors
 from cellcascade.model.schema import Schema
-from cellcascade.model.schema_change import add_missing_defaults, inherit_declarations, list_breaking_changes
+from cellcascade.model.schema_change import (
+    add_missing_defaults,
+    convert_features,
+    inherit_declarations,
+    list_breaking_changes,
+)
 from cellcascade.model.serving.mlp import INPUT_OFFSET_NAME
 from cellcascade.model.spec import DecisionType, Gate, LabelledRows, Model, ModelPair
 from cellcascade.model.training.action_costs import check_action_costs
@@ -34,11 +40,13 @@ from cellcascade.model.training.evaluation import PairAnswers, compute_model_pro
 from cellcascade.model.training.input_transform import compute_typical_row
 from cellcascade.model.training.operating_point import create_weighted_gates
 from cellcascade.model.training.pair import check_model_pair
+from cellcascade.model.training.row_filter import mark_trainable_rows
 
 MAX_TOWER_GRAPH_BYTES = 2 << 20
 """Parsing a graph holds the GIL for about 5 ms per MiB, at every generation. Trees are part of the graph."""
 
 _DEFAULT_THRESHOLD = 0.05
+_MAX_DEFAULT_FAILURE_SHARE = 0.01
 _MIN_MINORITY_ROWS = 50
 """With fewer rows outside the commonest label, even a correct model cannot show that it beats a constant."""
 
@@ -58,6 +66,10 @@ class LoadedPair(NamedTuple):
             for gate in model.gates
             if gate.decision_type in model.kept_types
         }
+
+    def list_removed_types(self) -> tuple[DecisionType, ...]:
+        types = (DecisionType[output.name.upper()] for output in (self.current.outputs if self.current else ()))
+        return tuple(item for item in types if item not in [gate.decision_type for gate in self.pair.gates])
 
     def list_unproven_types(self) -> tuple[DecisionType, ...]:
         """Return the decision types for which the files do not show that both models order the classes alike."""
@@ -154,14 +166,36 @@ def ensure_compatible_schema(pair: ModelPair, current: Schema, rows: LabelledRow
     typical_row = pair.hub.tensors.get(INPUT_OFFSET_NAME) if rows is None else compute_typical_row(rows.features)
     if typical_row is not None and typical_row.shape != (pair.schema.column_count,):
         typical_row = None  # A user's tensor has that name.
-    pair = _replace_schema(pair, add_missing_defaults(pair.schema, current, typical_row))
+    original, pair = pair, _replace_schema(pair, add_missing_defaults(pair.schema, current, typical_row))
     if changes := list_breaking_changes(pair.schema, current):
         raise InputError(
             f"the clients of the released generation would break: {'; '.join(changes)}. Declare names, classes, "
             "action_costs and defaults with --schema; --calibration-rows also gives new values their defaults. "
             "If no client depends on that schema, pass --allow-breaking-schema"
         )
+    if rows is None or typical_row is None or not _describe_default_failure(pair, current, rows):
+        return pair
+    # A mean of categories is no category, so try the nearest values that occur.
+    nearest_row = np.take_along_axis(rows.features, np.abs(rows.features - typical_row).argmin(0, keepdims=True), 0)[0]
+    pair = _replace_schema(original, add_missing_defaults(original.schema, current, nearest_row))
+    if failure := _describe_default_failure(pair, current, rows):
+        raise InputError(f"with the defaults of the new values, {failure}. Declare other defaults with --schema")
     return pair
+
+
+def _describe_default_failure(pair: ModelPair, current: Schema, rows: LabelledRows) -> str | None:
+    """Return which model fails on `rows` once they have only the values that the clients of `current` send."""
+    if pair.schema.column_slices == current.column_slices:
+        return None
+    sent_features = convert_features(rows.features, pair.schema, current)
+    filled = dataclasses.replace(rows, features=convert_features(sent_features, current, pair.schema))
+    for role, model in (("tower", pair.tower), ("hub", pair.hub)):
+        was_answered, is_answered = (mark_trainable_rows(model, item, role == "hub") for item in (rows, filled))
+        for output in current.outputs:
+            mask = was_answered & (rows.decision_types == DecisionType[output.name.upper()])
+            if (failed_count := (mask & ~is_answered).sum()) > _MAX_DEFAULT_FAILURE_SHARE * mask.sum():
+                return f"the {role} model fails on {failed_count:,} of {mask.sum():,} {output.name} calibration rows"
+    return None
 
 
 def calibrate_pair(

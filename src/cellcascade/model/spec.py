@@ -1,6 +1,7 @@
 """What a model is: its tensors, its outputs and its gates."""
 
 import math
+from collections.abc import Collection
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Annotated, Any, Literal
@@ -79,6 +80,10 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def size_bytes(self) -> int:
         return sum(blob.size_bytes for blob in self.list_blobs())
+
+    def mark_logit_columns(self, decision_types: Collection[DecisionType]) -> NDArray[np.bool_]:
+        counts = [head.class_count for head in self.heads]
+        return np.repeat([head.decision_type in decision_types for head in self.heads], counts)
 
     def list_class_counts(self, decision_types: NDArray[np.uint8]) -> NDArray[np.intp]:
         counts = {int(head.decision_type): head.class_count for head in self.heads}

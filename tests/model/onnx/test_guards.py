@@ -116,8 +116,10 @@ def test_filter_keeps_rows_with_a_masked_class(tmp_path):
     assert mark_trainable_rows(model, rows).tolist() == [True, True, False, False]
 
 
-def test_filter_removes_a_row_that_fails_only_in_the_head_of_another_decision_type(tmp_path):
+def test_row_that_fails_only_in_the_head_of_another_decision_type_is_removed_only_for_a_plugin(tmp_path):
     text = "(float[N, 2] x) => (float[N, 2] handoff, float[N, 2] interference) {handoff = Neg(x) interference = Log(x)}"
     (source,) = write_graph(tmp_path, text)
     rows = LabelledRows(np.zeros(2, np.uint8), np.float32([[1, 2], [-1, 2]]), np.ones(2, np.uint8))
-    assert mark_trainable_rows(read_model([source.rpartition("=")[2]]).model, rows).tolist() == [True, False]
+    model = read_model([source.rpartition("=")[2]]).model
+    assert mark_trainable_rows(model, rows).all()
+    assert mark_trainable_rows(model, rows, for_plugin=True).tolist() == [True, False]

@@ -42,7 +42,8 @@ def load_dataset(
     schema_file = schema_file or SchemaFile()
     if csv_path is not None:
         rows_file = RowsFile(csv_path)
-        schema = rows_file.infer_schema({name: table.classes for name, table in schema_file.outputs.items()})
+        classes = {name: table.classes for name, table in schema_file.outputs.items()}
+        schema = rows_file.infer_schema(classes, schema_file.list_declared_inputs())
         schema_file.check_names(schema, f"the columns of {csv_path}", normalize_name)
         return _split_csv_rows(rows_file.parse_rows(schema), schema_file.apply_to(schema))
     workload: Workload = RadioSimulator() if traces_directory is None else TraceWorkload(traces_directory)

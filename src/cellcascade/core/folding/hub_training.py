@@ -68,7 +68,7 @@ def train_hub_model(
 
     def iterate_batches() -> Iterator[LabelledRows]:
         nonlocal step_count
-        for indices in _remove_untrainable_rows(hub, training.rows, draws, min_step_count):
+        for indices in _remove_untrainable_rows(hub, training.rows, draws, min_step_count, bool(settings.hub_trainer)):
             if step_count >= min_step_count and monotonic() > deadline_s:
                 return
             step_count += 1
@@ -120,7 +120,7 @@ def _overlap_steps(
 
 
 def _remove_untrainable_rows(
-    hub: Model, rows: LabelledRows, draws: NDArray[np.int64], group_step_count: int
+    hub: Model, rows: LabelledRows, draws: NDArray[np.int64], group_step_count: int, for_plugin: bool
 ) -> Iterator[NDArray[np.int64]]:
     """Yield the row indices of each step. The check costs a third of a step, so it runs just ahead of the training."""
     is_dense = hub.graph is not None and _DENSE_OPERATORS.issuperset(
@@ -130,6 +130,8 @@ def _remove_untrainable_rows(
     for start in range(0, len(draws), group_step_count):
         group = draws[start : start + group_step_count]
         if len(unchecked := np.unique(group[~is_checked[group]])):
-            is_trainable[unchecked] = mark_trainable_rows(hub, select_rows(rows, unchecked), for_hub=True)
+            is_trainable[unchecked] = mark_trainable_rows(
+                hub, select_rows(rows, unchecked), for_hub=True, for_plugin=for_plugin
+            )
             is_checked[unchecked] = True
         yield from (indices[is_trainable[indices]] for indices in group)

@@ -1,6 +1,7 @@
 """Model files that operators publish and export: ONNX and safetensors."""
 
 import contextlib
+import zlib
 from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
@@ -67,6 +68,7 @@ class LoadedModel:
     """The decision types whose answers come from the released generation."""
     order_proofs: dict[DecisionType, set[object]] = field(default_factory=dict)
     """Two models order the classes of a decision type alike if their sets share an item."""
+    kept: KeptModel | None = None
 
     def check_value_names(self, schema: Schema) -> None:
         """Raise InputError if `schema` has other names for values that the file names."""
@@ -174,16 +176,21 @@ class _ModelSource:
             {gate.decision_type: item.source for item in self._metadata.values() if item.source for gate in item.gates},
             kept.decision_types if kept else (),
             self._list_order_proofs(),
+            kept,
         )
         loaded.check_value_names(schema)
         return loaded
 
     def _list_order_proofs(self) -> dict[DecisionType, set[object]]:
-        """The proofs are class names, the released pair, and the gate that `train` or `export` stored in both files."""
+        """The proofs are class names, equal files, the released pair, and a gate that `train` or `export` stored."""
         proofs: dict[DecisionType, set[object]] = defaultdict(set)
         for output in (output for schema in self.schemas.values() for output in schema.outputs):
             if output.has_class_names:
                 proofs[DecisionType[output.name.upper()]].add(output.class_names)
+        for source in self._sources:
+            checksums = tuple(zlib.crc32(np.ascontiguousarray(array).data) for array in source.tensors.values())
+            for decision_type in source.score_names:
+                proofs[decision_type].add((zlib.crc32(source.proto.SerializeToString()), checksums))
         for metadata in self._metadata.values():
             for gate in metadata.gates:
                 proofs[gate.decision_type].add(msgspec.msgpack.encode((gate, metadata.source)))

@@ -12,6 +12,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from cellcascade.csv_table import Table, escape_formula, normalize_name
 from cellcascade.errors import InputError
@@ -48,9 +49,16 @@ class RowsFile:
         self._table = Table(path, _REQUIRED_COLUMNS)
         self._features: dict[tuple[InputSpec, ...] | None, tuple[Floats, tuple[str, ...]]] = {}
 
-    def infer_schema(self, declared_classes: Mapping[str, tuple[str, ...] | None]) -> Schema:
-        """Return the schema that the header and the labels state. `declared_classes` are by decision type."""
-        value_names = self.parse_features(None)[1]
+    def infer_schema(
+        self, declared_classes: Mapping[str, tuple[str, ...] | None], inputs: tuple[InputSpec, ...] = ()
+    ) -> Schema:
+        """Return the schema that the labels state, and without `inputs` the header. Classes are by decision type."""
+        if not inputs:
+            names = self.parse_features(None)[1]
+            inputs = (item := InputSpec(IMPLICIT_INPUT_NAME, "float32", (len(names),)),)
+            if names != item.list_value_names():  # `format_rows_csv` derives those for unnamed values.
+                inputs = (replace(item, value_names=names),)
+            self._features[inputs] = self._features[None]
         counts: dict[DecisionType, Counter[str]] = defaultdict(Counter)
         for decision_type, label in self._table.parse_rows(lambda row: (_parse_decision_type(row), row["label"])):
             counts[decision_type][label] += 1
@@ -64,8 +72,6 @@ class RowsFile:
                     f"{self.path}: {name} {error}. Correct the labels, or list the classes as "
                     f"outputs.{name}.classes in the --schema file"
                 ) from error
-        inputs = (InputSpec(IMPLICIT_INPUT_NAME, "float32", (len(value_names),), value_names=value_names),)
-        self._features[inputs] = self._features[None]
         return decode_schema(encode_schema(Schema(inputs, tuple(outputs))))  # Decoding checks the limits.
 
     def parse_rows(self, schema: Schema | None) -> LabelledRows:
@@ -176,6 +182,8 @@ def _match_columns(schema: Schema | None, header: tuple[str, ...]) -> list[tuple
         return [(InputSpec(IMPLICIT_INPUT_NAME, "float32", (len(columns),)), columns)]
     named_columns = {item: list(map(normalize_name, item.value_names)) for item in schema.inputs}
     for item, names in named_columns.items():
+        if item.value_names == replace(item, value_names=()).list_value_names() and set(names).isdisjoint(columns):
+            names.clear()  # Up to release 0.5, retraining stored the names that an export had derived.
         if not names and item.value_count == 1 and normalize_name(item.name) in columns:
             names.append(normalize_name(item.name))
     use_counts = Counter(itertools.chain(*named_columns.values()))

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 import tomli_w
@@ -9,7 +10,15 @@ import tomli_w
 from cellcascade.config.section import Section, load_toml
 from cellcascade.errors import InputError
 from cellcascade.model.onnx.output_kind import DeclaredKind, OutputKind
-from cellcascade.model.schema import IMPLICIT_INPUT_NAME, InputSpec, Name, OutputSpec, Schema, find_source_input
+from cellcascade.model.schema import (
+    IMPLICIT_INPUT_NAME,
+    InputSpec,
+    InputType,
+    Name,
+    OutputSpec,
+    Schema,
+    find_source_input,
+)
 from cellcascade.model.spec import DecisionType
 
 
@@ -17,6 +26,9 @@ class _InputTable(Section, frozen=True):
     names: tuple[Name, ...] | None = None
     defaults: int | float | tuple[int | float, ...] | None = None
     """A number is the default of every value. A list holds those of the last values."""
+    dtype: InputType | None = None
+    shape: tuple[Annotated[int, msgspec.Meta(ge=1)], ...] | None = None
+    """With `dtype`, it declares an input for `train --rows`. Model files state their own."""
 
 
 class _OutputTable(Section, frozen=True):
@@ -38,6 +50,17 @@ class SchemaFile(Section, frozen=True):
             name: DeclaredKind(table.hub_kind) if for_hub and table.hub_kind else DeclaredKind(table.kind, for_hub)
             for name, table in self.outputs.items()
         }
+
+    def list_declared_inputs(self) -> tuple[InputSpec, ...]:
+        """Return the inputs in the order of their tables, or none if no table has a dtype or a shape."""
+        if all(table.dtype is None and table.shape is None for table in self.inputs.values()):
+            return ()
+        if names := [name for name, table in self.inputs.items() if table.shape is None]:
+            raise InputError(f"inputs.{names[0]} needs a shape, because the schema file declares a dtype or a shape")
+        return tuple(
+            InputSpec(name, table.dtype or "float32", table.shape or (), value_names=table.names or ())
+            for name, table in self.inputs.items()
+        )
 
     def check_names(self, schema: Schema, description: str, normalize: Callable[[str], str] = str) -> None:
         """Raise InputError if a declaration contradicts a name in `schema`, which is that of `description`."""
@@ -67,6 +90,8 @@ class SchemaFile(Section, frozen=True):
 
     def _apply_input(self, item: InputSpec) -> InputSpec:
         table = self.inputs.get(item.name, _InputTable())
+        if table.dtype not in (None, item.dtype) or table.shape not in (None, item.shape):
+            raise InputError(f"the dtype or shape of inputs.{item.name} in the schema file differs from {item}")
         defaults = item.defaults if table.defaults is None else table.defaults
         defaults = defaults if isinstance(defaults, tuple) else (defaults,) * item.value_count
         return InputSpec(
@@ -88,16 +113,22 @@ def read_schema_file(path: Path | None) -> SchemaFile:
     return SchemaFile() if path is None else load_toml(path, SchemaFile)
 
 
-def format_training_schema(schema: Schema) -> str:
-    """Return the `--schema` file with which `train --rows` gives its models the names and class order of `schema`."""
+def format_training_schema(schema: Schema, output_names: Collection[str]) -> str:
+    """Return the `--schema` file with which `train --rows` gives its models the inputs and the classes of `schema`.
+
+    `output_names` are the decision types that have rows.
+    """
     outputs = {
         item.name: {"classes": item.class_names} | ({"action_costs": item.action_costs} if item.action_costs else {})
         for item in schema.outputs
+        if item.name in output_names
     }
-    first = schema.inputs[0]  # The models of `train` have one float32 vector.
-    has_names = len(schema.inputs) == 1 and first.is_float_vector and first.value_names
-    inputs = {"inputs": {IMPLICIT_INPUT_NAME: {"names": first.value_names}}} if has_names else {}
-    return tomli_w.dumps({**inputs, "outputs": outputs})
+    inputs = {
+        item.name: {"dtype": item.dtype, "shape": item.shape}
+        | ({"names": item.value_names} if item.value_names else {})
+        for item in schema.inputs
+    }
+    return tomli_w.dumps({"inputs": inputs, "outputs": outputs})
 
 
 def merge_schemas(schemas: Mapping[str, Schema]) -> Schema:

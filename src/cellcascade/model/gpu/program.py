@@ -18,6 +18,8 @@ from cellcascade.model.gpu.half_product import HalfProduct
 from cellcascade.model.gpu.operators import OPERATORS, TENSOR_INPUT_COUNTS
 from cellcascade.model.onnx.float16_emulation import MIN_HALF_WIDTH
 from cellcascade.model.onnx.graph import FEATURES_NAME, LOGITS_NAME
+from cellcascade.model.onnx.head_values import map_dependent_types
+from cellcascade.model.spec import ModelSpec
 
 _MIN_OPSET_VERSION = 13
 _ZERO_MASK_SUFFIX = "/cellcascade/is_divisor_zero"
@@ -44,13 +46,15 @@ class ProgramCompiler:
     """Values that depend only on weights and shapes are computed on the CPU while compiling."""
 
     def __init__(
-        self, graph: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]], device: str, uses_float16: bool
+        self, spec: ModelSpec, graph: onnx.ModelProto, tensors: Mapping[str, NDArray[Any]], device: str
     ) -> None:
         """Raise InputError if `graph` has an operator that is not in OPERATORS."""
         graph = inliner.inline_local_functions(graph) if graph.functions else graph
         _check_operators(graph)
         self._device = device
-        self._uses_float16 = uses_float16
+        self._spec = spec
+        self._uses_float16 = spec.precision == "float16"
+        self._dependent_types = map_dependent_types(graph.graph, [LOGITS_NAME])
         self._constants = {name: _wrap_array(array) for name, array in tensors.items()}
         self._device_constants: dict[str, Tensor] = {}
         self._nodes: list[_Node] = []
@@ -65,6 +69,10 @@ class ProgramCompiler:
         """Return a function from inputs like `features` to their logits. All programs share the weights."""
         steps, zero_masks = self._compile_steps(features)
         row_axes = _find_row_axes(zero_masks, self._compile_steps(features[:1])[1], len(features)) if zero_masks else {}
+        types = {name: self._dependent_types.get(name.removesuffix(_ZERO_MASK_SUFFIX), set()) for name in row_axes}
+        columns = {
+            name: torch.tensor(self._spec.mark_logit_columns(types[name]), device=self._device) for name in types
+        }
 
         def run_program(features: Tensor) -> Tensor:
             values = {FEATURES_NAME: features}
@@ -75,7 +83,7 @@ class ProgramCompiler:
             logits = values[LOGITS_NAME]
             for name, axis in row_axes.items():
                 is_invalid = values[name].movedim(axis, 0).reshape(len(logits), -1).any(dim=1, keepdim=True)
-                logits = logits.masked_fill(is_invalid, math.nan)
+                logits = logits.masked_fill(is_invalid & columns[name], math.nan)
             return logits
 
         return run_program

@@ -65,7 +65,7 @@ class GpuRuntime:
         self._features = torch.zeros(self._sizes[-1], spec.feature_count, pin_memory=is_cuda)
         self._logits = torch.zeros(self._sizes[-1], spec.logit_count, pin_memory=is_cuda)
         with torch.cuda.stream(_get_streams(device)[0]) if is_cuda else contextlib.nullcontext():
-            compiler = ProgramCompiler(graph, tensors, device, spec.precision == "float16")
+            compiler = ProgramCompiler(spec, graph, tensors, device)
             self._programs = [self._compile_size(compiler, size) for size in self._sizes]  # They own the weights.
             self._calls = _capture_graphs(self, self._programs, device) if is_cuda else self._programs
 

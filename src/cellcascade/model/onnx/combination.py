@@ -19,7 +19,8 @@ from cellcascade.model.onnx.graph import (
     rename_values,
     select_outputs,
 )
-from cellcascade.model.onnx.importer import add_example_row, convert_opset, create_model_proto, get_logits_name
+from cellcascade.model.onnx.head_values import get_combined_logits_name, get_logits_name
+from cellcascade.model.onnx.importer import add_example_row, convert_opset, create_model_proto
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.runtime import build_graph
 from cellcascade.model.spec import Floats, Head, Model
@@ -45,7 +46,8 @@ def combine_heads(models: Mapping[Head, Model], features: Floats | None) -> Mode
         nodes += graph.node
         tensors |= {new_names[name]: array for name, array in arrays.items() if name in new_names}
         trainable_names |= {new_names[name] for name in spec.list_onnx_trainable_names() if name in new_names}
-    nodes.append(helper.make_node("Concat", list(map(_get_output_name, heads)), [LOGITS_NAME], axis=1))
+    output_names = [get_combined_logits_name(head.decision_type) for head in heads]
+    nodes.append(helper.make_node("Concat", output_names, [LOGITS_NAME], axis=1))
     feature_count = max(model.spec.feature_count for model in models.values())
     proto = create_model_proto(nodes, feature_count, heads, protos, opset_version)
     if features is None:
@@ -58,7 +60,7 @@ def combine_heads(models: Mapping[Head, Model], features: Floats | None) -> Mode
 
 def _isolate_head(graph: onnx.GraphProto, model: Model, head: Head, opset_version: int) -> dict[str, str]:
     """Reduce `graph` to the nodes that compute `head`, and return the new name of each value that they use."""
-    scope, output_name = f"{head.decision_type.label}.", _get_output_name(head)
+    scope, output_name = f"{head.decision_type.label}.", get_combined_logits_name(head.decision_type)
     is_combined = any(output_name in node.output for node in graph.node)
     if not is_combined:
         _bypass_other_heads(graph, model, head, opset_version)
@@ -81,20 +83,15 @@ def _isolate_head(graph: onnx.GraphProto, model: Model, head: Head, opset_versio
 
 def _bypass_other_heads(graph: onnx.GraphProto, model: Model, head: Head, opset_version: int) -> None:
     """In an imported graph, fill the other heads' columns from `head`, so that their nodes become unused."""
-    names = list(map(get_logits_name, model.spec.heads))
+    names = [get_logits_name(item.decision_type) for item in model.spec.heads]
     index = next((index for index, node in enumerate(graph.node) if node.input == names), None)
     if index is None:
         return
     nodes = NodeList("cellcascade/unused", opset_version)
+    column = nodes.add_column_slice(get_logits_name(head.decision_type), 0, 1)  # LiteRT has no general Gather.
     graph.node[index].input[:] = [
-        name
-        if other == head
-        else nodes.add_node("Gather", get_logits_name(head), np.zeros(other.class_count, int), axis=1)
+        name if other == head else nodes.add_node("Concat", *[column] * other.class_count, axis=1)
         for name, other in zip(names, model.spec.heads, strict=True)
     ]
     for node in reversed(nodes):
         graph.node.insert(index, node)
-
-
-def _get_output_name(head: Head) -> str:
-    return f"{head.decision_type.label}.cellcascade/head"

@@ -135,7 +135,7 @@ def select_outputs(graph: onnx.GraphProto, outputs: Iterable[onnx.ValueInfoProto
     needed_names = {value.name for value in graph.output}
     for index in reversed(range(len(graph.node))):
         if any(name and name in needed_names and name not in input_names for name in graph.node[index].output):
-            needed_names.update(_iterate_input_names(graph.node[index]))
+            needed_names.update(iterate_input_names(graph.node[index]))
         else:
             del graph.node[index]
     for index in reversed(range(len(graph.initializer))):
@@ -144,9 +144,9 @@ def select_outputs(graph: onnx.GraphProto, outputs: Iterable[onnx.ValueInfoProto
     return needed_names
 
 
-def _iterate_input_names(node: onnx.NodeProto) -> Iterator[str]:
+def iterate_input_names(node: onnx.NodeProto) -> Iterator[str]:
     """The subgraphs of If, Loop and Scan may read any name of the enclosing graph."""
     yield from node.input
     for attribute in node.attribute:
         for inner_node in attribute.g.node:
-            yield from _iterate_input_names(inner_node)
+            yield from iterate_input_names(inner_node)

@@ -18,6 +18,8 @@ from cellcascade.model.onnx.graph import (
     iterate_graphs,
     replace_nodes,
 )
+from cellcascade.model.onnx.head_values import map_dependent_types
+from cellcascade.model.spec import DecisionType
 
 _MIN_OPSET_VERSION = 9  # It adds Where.
 _WIDE_INTEGER_TYPES = (TensorProto.INT32, TensorProto.INT64)
@@ -50,13 +52,15 @@ def guard_integer_division(proto: onnx.ModelProto) -> None:
         replace_nodes(graph, nodes)
 
 
-def add_value_checks(proto: onnx.ModelProto) -> None:
+def add_value_checks(proto: onnx.ModelProto) -> list[set[DecisionType]]:
     """Replace each index, category or integer divisor that its operator would reject by a valid one.
 
     Each such operator adds an output to the stored graph `proto`, which is true where a value was replaced.
+    Return the decision types that depend on each of those operators.
     """
     if (opset_version := get_opset_version(proto)) < _MIN_OPSET_VERSION:
-        return
+        return []
+    output_names, checked_names = [output.name for output in proto.graph.output], []
     graph, variable_names, types = proto.graph, {FEATURES_NAME}, None
     nodes = NodeList("cellcascade/checks", opset_version)
     for node in graph.node:
@@ -78,7 +82,10 @@ def add_value_checks(proto: onnx.ModelProto) -> None:
             check_name = nodes.add_node("Less", match_counts, np.ones((), np.float32))
         if check_name is not None:
             graph.output.append(helper.make_tensor_value_info(check_name, TensorProto.BOOL, None))
+            checked_names.append(node.output[0])
     replace_nodes(graph, nodes)
+    dependent_types = map_dependent_types(graph, output_names) if checked_names else {}
+    return [dependent_types.get(name, set()) for name in checked_names]
 
 
 def _add_index_check(nodes: NodeList, node: onnx.NodeProto) -> str:

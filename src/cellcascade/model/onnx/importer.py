@@ -26,6 +26,7 @@ from cellcascade.model.onnx.graph import (
     rename_values,
     select_outputs,
 )
+from cellcascade.model.onnx.head_values import get_logits_name
 from cellcascade.model.onnx.output_kind import OutputAnalyzer
 from cellcascade.model.onnx.probe import Arrays
 from cellcascade.model.onnx.sensitivity import find_sensitive_tensors
@@ -70,7 +71,9 @@ def import_onnx_model(
         tensors |= {scope + name: array for name, array in file.tensors.items()}
     heads = sorted((output.head for file in files for output in file.outputs), key=lambda head: head.decision_type)
     logit_count = sum(head.class_count for head in heads)
-    nodes.append(helper.make_node("Concat", [get_logits_name(head) for head in heads], [LOGITS_NAME], axis=1))
+    nodes.append(
+        helper.make_node("Concat", [get_logits_name(head.decision_type) for head in heads], [LOGITS_NAME], axis=1)
+    )
     proto = create_model_proto(nodes, feature_count, heads, [file.proto for file in files], opset_version)
     needed_names = select_outputs(proto.graph, [describe_matrix(LOGITS_NAME, logit_count)])
     tensors = {name: array for name, array in tensors.items() if name in needed_names}
@@ -189,7 +192,7 @@ def _convert_nodes(file: OnnxFile, scope: str, opset_version: int, schema: Schem
         logits = _add_logits(nodes, prefix + output.name, file.probe.outputs[output.name].shape[1:], output, analyzer)
         if output.has_label_tie_break:
             _add_tie_break(nodes, logits, f"{prefix}{output.label_name}", output)
-        nodes[-1].output[0] = get_logits_name(output.head)
+        nodes[-1].output[0] = get_logits_name(output.head.decision_type)
     return nodes
 
 
@@ -268,10 +271,6 @@ def _add_tie_break(nodes: NodeList, logits: str, label: str, output: OnnxOutput)
     label = nodes.add_node("Flatten", nodes.add_node("Cast", label, to=TensorProto.INT64))
     highest = nodes.add_node("Add", nodes.add_row_reduction("ReduceMax", logits), _TIE_BREAK_LOGIT)
     nodes.add_node("Where", nodes.add_node("Equal", label, indices), highest, logits)
-
-
-def get_logits_name(head: Head) -> str:
-    return f"cellcascade/{head.decision_type.label}"
 
 
 def _match_tensors(tensors: Mapping[str, NDArray[Any]], patterns: Sequence[str]) -> set[str]:

@@ -62,8 +62,7 @@ class OnnxSession:
                 )
                 placeholder.external_data.add(key="location", value="constants")
                 constants[name] = onnxruntime.OrtValue.ortvalue_from_numpy(np.ascontiguousarray(array))
-        if has_value_checks:
-            add_value_checks(graph)
+        self.check_types = add_value_checks(graph) if has_value_checks else []
         guard_integer_division(graph)
         options = onnxruntime.SessionOptions()
         options.intra_op_num_threads = thread_count
@@ -108,6 +107,7 @@ class OnnxRuntime:
     ) -> None:
         self.example_row = read_example_row(graph)
         self._session = OnnxSession(graph, tensors, thread_count, has_value_checks=True)
+        self._check_columns = [spec.mark_logit_columns(types) for types in self._session.check_types]
         self._row_axes: list[int | None] | None = None
         self._feature_count = spec.feature_count
         self._logit_count = spec.logit_count
@@ -132,13 +132,18 @@ class OnnxRuntime:
             return self.compute_logits(rows)
 
     def _mark_rejected_rows(self, rows: Floats, logits: Floats, checks: list[NDArray[np.bool_]]) -> bool:
-        """Set the `logits` of the rows that fail one of `checks` to NaN. Return False if those rows are unknown."""
+        """Set the heads that depend on a failed check to NaN in its rows. Return False if those rows are unknown."""
         for index, is_invalid in enumerate(checks):
-            if is_invalid.any():
-                self._row_axes = self._row_axes or self._find_row_axes(rows[:1])
-                if (axis := self._row_axes[index]) is None or is_invalid.shape[axis] != len(rows):
-                    return False
-                logits[is_invalid.swapaxes(0, axis).reshape(len(rows), -1).any(axis=1)] = np.nan
+            if not is_invalid.any():
+                continue
+            self._row_axes = self._row_axes or self._find_row_axes(rows[:1])
+            if len(rows) == 1:
+                logits[0, self._check_columns[index]] = np.nan
+                continue
+            if (axis := self._row_axes[index]) is None or is_invalid.shape[axis] != len(rows):
+                return False
+            is_rejected = is_invalid.swapaxes(0, axis).reshape(len(rows), -1).any(axis=1)
+            logits[np.ix_(is_rejected, self._check_columns[index])] = np.nan
         return True
 
     def _find_row_axes(self, row: Floats) -> list[int | None]:

@@ -23,6 +23,7 @@ from cellcascade.model.spec import Floats, LabelledRows, Model
 from cellcascade.model.training.dense import limit_learning_rate, limit_row_norms, multiply_in_slices, update_weight
 
 _OMITTED_INPUT = np.zeros(0, np.int64)
+_INFINITY_SUBSTITUTE = 1e9
 _MAX_RATE_RATIO = 10
 """Of a bias or another small tensor to the slowest weight matrix, which receives the encoding error of its update."""
 _FIRST_FISHER_SHARE_PER_RATE, _LATER_FISHER_SHARE_PER_RATE = 5, 10
@@ -55,7 +56,7 @@ def check_trainable_tensors(model: Model) -> None:
     try:
         with np.errstate(all="ignore"):
             parameters = split_trainable_vector(model.spec, get_trainable_vector(model))
-            for _ in train_graph(model, parameters, [rows], 0, has_test_rows=True):
+            for _ in train_graph(model, parameters, [rows], 0):
                 pass
     except (InputError, OnnxRuntimeError) as error:
         raise InputError(f"{error}; choose other trainable tensors, or set a trainer plug-in") from error
@@ -66,10 +67,9 @@ def train_graph(
     parameters: dict[str, Floats],
     batches: Iterable[LabelledRows],
     learning_rate: float,
-    has_test_rows: bool = False,
     raises_rates: bool = False,
 ) -> Iterator[None]:
-    """With `has_test_rows`, valid values replace the indices and categories that the frozen nodes would reject.
+    """A row may be undefined for the other decision types. Valid values then replace what their nodes reject or return.
 
     With `raises_rates`, a layer with little effect on the logits, as in a deep residual network, gets a higher rate.
     """
@@ -90,11 +90,11 @@ def train_graph(
     )
     needed_names = select_outputs(proto.graph, [onnx.ValueInfoProto(name=name) for name in body_names])
     body_tensors = {name: tensors[name] for name in needed_names & tensors.keys()}
-    body = OnnxSession(proto, body_tensors, has_value_checks=has_test_rows) if body_names else None
+    body = OnnxSession(proto, body_tensors, has_value_checks=True) if body_names else None
     softmax = HeadSoftmax(model.spec.heads)
     for batch in batches:
         values: dict[str, Array] = {FEATURES_NAME: batch.features[:, : model.spec.feature_count]}
-        values.update(zip(body_names, body.compute_outputs(values) if body else (), strict=False))
+        values.update(zip(body_names, map(_limit_values, body.compute_outputs(values)) if body else (), strict=False))
         values |= tensors | {"": _OMITTED_INPUT}
         for item in nodes:
             values.update(zip(item.outputs, (yield from item.run_forward(values)), strict=True))
@@ -115,6 +115,13 @@ def train_graph(
             parameters[name] -= limited_rate * gradient
 
 
+def _limit_values(array: Array) -> Array:
+    """A head's gradient is 0 in the rows of other decision types, but 0 times NaN or infinity would be NaN."""
+    if array.dtype != np.float32 or np.isfinite(array).all():
+        return array
+    return np.nan_to_num(array, posinf=_INFINITY_SUBSTITUTE, neginf=-_INFINITY_SUBSTITUTE)
+
+
 class _Node:
     def __init__(self, node: onnx.NodeProto, proto: onnx.ModelProto) -> None:
         self.inputs, self.outputs = list(node.input), list(filter(None, node.output))
@@ -133,7 +140,7 @@ class _Node:
 
     def run_forward(self, values: dict[str, Array]) -> Generator[None, None, list[Array]]:
         yield
-        return self._compute_outputs([values[name] for name in self.inputs])
+        return list(map(_limit_values, self._compute_outputs([values[name] for name in self.inputs])))
 
     def run_backward(
         self, values: dict[str, Array], indices: list[int], gradients: list[Array], learning_rate: float
@@ -142,7 +149,10 @@ class _Node:
         yield
         inputs, outputs = ([values[name] for name in names] for names in (self.inputs, self.outputs))
         call = NodeCall(self._operator, self._attributes, inputs, outputs, self._compute_outputs)
-        return [(self.inputs[index], compute_input_gradient(call, index, gradients)) for index in indices]
+        with np.errstate(divide="ignore", invalid="ignore"):
+            return [
+                (self.inputs[index], _limit_values(compute_input_gradient(call, index, gradients))) for index in indices
+            ]
 
     def _compute_outputs(self, inputs: list[Array]) -> list[Array]:
         arrays = {name: array for name, array in zip(self._input_names, inputs, strict=True) if name}
@@ -157,12 +167,20 @@ class _Node:
 class _EmbeddingNode(_Node):
     """A Gather of rows from a trainable table."""
 
+    def run_forward(self, values: dict[str, Array]) -> Generator[None, None, list[Array]]:
+        yield
+        return [values[self.inputs[0]][self._select_indices(values)]]
+
     def run_backward(
         self, values: dict[str, Array], indices: list[int], gradients: list[Array], learning_rate: float
     ) -> Generator[None, None, list[tuple[str, Array]]]:
         yield
-        np.subtract.at(values[self.inputs[0]], values[self.inputs[1]], learning_rate * gradients[0])
+        np.subtract.at(values[self.inputs[0]], self._select_indices(values), learning_rate * gradients[0])
         return []
+
+    def _select_indices(self, values: dict[str, Array]) -> Array:
+        """An index beyond the table is in a row of another decision type, whose gradient here is 0."""
+        return np.asarray(values[self.inputs[1]] % len(values[self.inputs[0]]))
 
 
 class _DenseNode(_Node):

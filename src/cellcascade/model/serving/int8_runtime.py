@@ -17,10 +17,12 @@ _MAX_ERROR_RATIO = 1.5
 _MAX_BATCH_DIFFERENCE = 1e-5
 
 
-def select_int8_runtime(model: Model, features: Floats) -> tuple[Model, str]:
+def select_int8_runtime(model: Model, features: Floats, keeps_onnx_runtime: bool = False) -> tuple[Model, str]:
     """Return `model` in int8, and a note that names its runtime. `features` are typical rows."""
     model = set_litert_marker(replace_spec(model, precision="int8"), is_set=False)
     try:
+        if keeps_onnx_runtime:
+            raise InputError("it serves the kept decision type, whose answers must not change")
         if model.graph is None or load_library() is None:
             raise InputError("LiteRT needs an ONNX model, and its library on this machine")
         _verify_litert(marked := set_litert_marker(model, is_set=True), model, features)

@@ -69,13 +69,16 @@ class ReferenceAnswers:
         self.rows, self._probabilities = select_rows(rows, is_finite), probabilities[is_finite]
 
     def compare_logits(self, logits: Floats, codec: RowCodec | None = None) -> PrecisionLoss:
-        """Return the mean loss over `self.rows`, given their reduced-precision `logits`. It is NaN without rows.
+        """Return the worst decision type's loss, given the reduced-precision `logits` of `self.rows`.
 
+        It is NaN without rows. A type with under _MIN_ROWS rows counts only in the mean.
         The answers pass through `codec`, if there is one.
         """
         if not self.rows:
             return PrecisionLoss(np.nan, np.nan)
-        return self.average_losses(self.compare_by_type(logits, codec))
+        losses = self.compare_by_type(logits, codec)
+        measured = (loss for item, loss in losses.items() if (self.rows.decision_types == item).sum() >= _MIN_ROWS)
+        return PrecisionLoss(*np.max([self.average_losses(losses), *measured], axis=0).tolist())
 
     def average_losses(self, losses: dict[DecisionType, PrecisionLoss]) -> PrecisionLoss:
         shares = [(self.rows.decision_types == decision_type).mean() for decision_type in losses]

@@ -241,7 +241,8 @@ def _train_period(
     previous: Objective,
 ) -> Generator[None, None, tuple[DeltaContent, Objective]]:
     served = served_model.value
-    rows = yield from select_trainable_rows(served.compute_logits, served.heads, rows, settings.batch_rows)
+    has_plugin = bool(settings.tower_trainer)
+    rows = yield from select_trainable_rows(served.compute_logits, served.heads, rows, settings.batch_rows, has_plugin)
     if not rows:
         raise InputError(f"generation {generation} can evaluate none of the period's outcomes")
     rows = select_rows(rows, draw_permutation(Random(seed + 1), len(rows)))

@@ -71,6 +71,9 @@ class TowerTelemetry:
         finally:
             self._log_escalations()
 
+    def get_boot_id(self) -> int:
+        return self._last_report.boot_id
+
     async def list_samples(self) -> list[Sample]:
         """Return the tower's metrics that are not in `NodeContext.metrics`."""
         return [

@@ -129,6 +129,9 @@ class TowerGenerationSync:
             return None
         return baseline, await self.read_model(baseline)
 
+    def get_fleet_format(self) -> int | None:
+        return self._state.release.fleet_format if self._state.release else None
+
     def get_shadow(self) -> Manifest | None:
         return self._store.manifests.get(self._state.get_downloaded_shadow())
 

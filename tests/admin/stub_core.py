@@ -26,7 +26,7 @@ class StubCore:
         self.accepts_writes = True
         self.last_versions, self.stored_versions = {}, {}
         self.nonce = "nonce"
-        self.signing_keys = {}
+        self.signing_keys, self.registered_counts, self.problems = {}, {}, {}
 
     def get_settings(self, scope=messages.CORE_SCOPE):
         return decode_settings(self.packages[scope])
@@ -59,11 +59,12 @@ class StubCore:
                 self.packages[decode_settings(request).scope] = request
             case messages.GET_CORE_SETTINGS:
                 package = self.packages[max(reversed(versions), key=versions.get)] if versions else None
-                return messages.CoreSettings(version, encode_fleet(self.get_fleet()), package, nonce=self.nonce)
+                fleet, counts = encode_fleet(self.get_fleet()), self.registered_counts
+                return messages.CoreSettings(version, fleet, package, nonce=self.nonce, registered_counts=counts)
             case messages.GET_PROGRESS:
                 node_versions = dict.fromkeys(self.get_fleet().node_ids, version) | self.reported_versions
                 return {
-                    node_id: messages.NodeProgress(number, None)
+                    node_id: messages.NodeProgress(number, self.problems.get(node_id))
                     for node_id, number in node_versions.items()
                     if number is not None
                 }

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from cellcascade.admin.authority import KeyKind
 from cellcascade.admin.deployment import create_deployment, migrate_fleet_file, open_deployment
 from cellcascade.admin.inventory import EXAMPLE_INVENTORY_PATH, read_inventory
+from cellcascade.cli.deployment import migrate_fleet
 from cellcascade.cli.options import call_core
 from cellcascade.config.fleet import Tower, load_fleet
 from cellcascade.config.links import LinkSettings
@@ -195,6 +196,21 @@ def test_migration_gives_cores_and_hub_machines_a_watermark_directory(fleet_path
     fleet_path.write_text("".join(line for line in lines if not line.startswith("watermark_directory")))
     assert "for 4 core nodes and hub machines" in migrate_fleet_file(fleet_path)[0]
     assert load_fleet(fleet_path) == FLEET and not migrate_fleet_file(fleet_path)
+
+
+def test_migration_writes_the_new_alert_rules_and_keeps_the_replaced_ones(fleet_path):
+    rules = (path := fleet_path.parent / "prometheus" / "alerts.yml").read_text()
+    path.write_text("groups: []")
+    for _ in range(2):
+        migrate_fleet(fleet_path)
+    assert path.read_text() == rules
+    assert [item.read_text() for item in path.parent.glob("alerts.yml.*")] == ["groups: []"]
+
+
+def test_migration_names_a_budget_with_which_the_daemons_would_exit(fleet_path):
+    fleet_path.write_text(f"{fleet_path.read_text()}\n[links]\ntower_budget_mbps = 0.1\n")
+    with pytest.raises(InputError, match=r"would refuse .*fleet.toml: .*minutes"):
+        migrate_fleet(fleet_path)
 
 
 def test_an_operator_learns_at_once_that_its_certificate_is_retired(fleet_path, deployment):

@@ -160,7 +160,7 @@ async def test_keys_are_not_retired_while_the_core_may_lack_generations(core, ch
 
 @pytest.mark.parametrize("reported_version", [0, None])
 def test_a_repeated_push_reverts_what_an_interrupted_one_left_unconfirmed(tmp_path, reported_version):
-    """The tower has reverted the settings, or is cut off by them."""
+    """The tower has reverted the settings. With None, their next trial then cuts it off again."""
     fleet = replace(
         FLEET, distribution=DistributionSettings(settings_trial_s=5), telemetry=TelemetrySettings(report_interval_s=0.5)
     )
@@ -173,7 +173,8 @@ def test_a_repeated_push_reverts_what_an_interrupted_one_left_unconfirmed(tmp_pa
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(core.push(), 2)
         assert core.get_fleet().links != fleet.links
-        core.reported_versions["tower-1"] = reported_version
+        core.problems["tower-1"] = "settings version 1: no contact with a hub node within 5 s"
+        asyncio.get_running_loop().call_later(1, core.reported_versions.update, {"tower-1": reported_version})
         with pytest.raises(InputError, match=r"version 2 was reverted.* tower-1"):
             await core.push()
         assert core.get_fleet().links == fleet.links
@@ -184,7 +185,7 @@ def test_a_repeated_push_reverts_what_an_interrupted_one_left_unconfirmed(tmp_pa
 
 
 @pytest.mark.parametrize(
-    ("last_version", "stored_version", "age_s", "is_reverted"),
+    ("last_version", "stored_version", "age_s", "is_awaited"),
     [
         (1, 0, 0, False),
         (0, 0, 0, True),
@@ -195,7 +196,7 @@ def test_a_repeated_push_reverts_what_an_interrupted_one_left_unconfirmed(tmp_pa
     ],
 )
 def test_an_interrupted_push_is_judged_by_the_last_report_of_a_disconnected_node(
-    tmp_path, monkeypatch, last_version, stored_version, age_s, is_reverted
+    tmp_path, monkeypatch, last_version, stored_version, age_s, is_awaited
 ):
     core = StubCore(tmp_path)
     with (tmp_path / "fleet.toml").open("a") as file:
@@ -209,14 +210,13 @@ def test_an_interrupted_push_is_judged_by_the_last_report_of_a_disconnected_node
         core.last_versions = {} if last_version is None else {"tower-1": last_version}
         core.stored_versions = {"tower-1": stored_version}
         monkeypatch.setattr("cellcascade.admin.push.time", SimpleNamespace(time=lambda: time.time() + age_s))
-        with pytest.raises(InputError, match="was reverted") if is_reverted else contextlib.nullcontext():
+        with pytest.raises(InputError, match="since an interrupted push") if is_awaited else contextlib.nullcontext():
             await core.push()
-        assert (core.get_fleet().links == FLEET.links) == is_reverted
+        assert core.get_fleet().links.tower_budget_mbps == 3.0
 
     VirtualLoop(0).run_coroutine(push_twice())
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="it equals a node that the settings have cut off")
 def test_a_push_keeps_an_interrupted_one_whose_confirmation_no_site_has_stored(tmp_path):
     core = StubCore(tmp_path)
     with (tmp_path / "fleet.toml").open("a") as file:
@@ -228,6 +228,8 @@ def test_a_push_keeps_an_interrupted_one_whose_confirmation_no_site_has_stored(t
             await asyncio.wait_for(core.push(), 2)
         # The tower confirms and stops, and both sites restart before their next write.
         core.reported_versions["tower-1"], core.last_versions, core.stored_versions = None, {}, {}
+        with pytest.raises(InputError, match=r"is in effect, but .* since an interrupted push: tower-1"):
+            await core.push()
         assert (await core.push()).disconnected_ids == ["tower-1"]
         assert core.get_fleet().links.tower_budget_mbps == 3.0
 
@@ -313,8 +315,39 @@ async def test_a_restored_fleet_file_with_the_same_members_undoes_a_setting_but_
     path.write_text(f"{text}\n[links]\ntower_budget_mbps = 3.0\n")
     await core.push(lambda deployment: deployment.revoke_credentials("tower-1"))
     path.write_text(text)
-    assert (await core.push()).version == 2
+    result = await core.push()
+    assert (result.version, result.restored_version) == (2, 0)
     assert core.get_fleet().links == FLEET.links and len(core.get_fleet().revoked_certificates) == 2
+
+
+async def test_fleet_file_does_not_undo_the_push_of_another_file_in_its_directory(core):
+    copy_path = core.directory / "copy.toml"
+    copy_path.write_text(f"{(core.directory / 'fleet.toml').read_text()}\n[links]\ntower_budget_mbps = 3.0\n")
+    with open_deployment(copy_path) as deployment:
+        await Push(deployment, core, lambda *progress: None).push_settings()
+    with pytest.raises(InputError, match=r"out of date.*fleet pull"):
+        await core.push()
+    await core.pull(core.directory)
+    await core.push()
+    assert core.get_fleet().links.tower_budget_mbps == 3.0
+
+
+async def test_push_revokes_the_nodes_whose_entries_were_deleted_by_hand(tmp_path):
+    core = StubCore(tmp_path, build_fleet([1, 0]))
+    hub = core.initial_fleet.hubs[1]
+    with open_deployment(tmp_path / "fleet.toml") as deployment:
+        deployment.replace_fleet(replace(deployment.fleet, hubs=deployment.fleet.hubs[:1]))
+    await core.push(discarded_hub_ids=[hub.id])
+    assert core.get_settings().revoked_certificates >= {read_serial(tmp_path, machine.id) for machine in hub.machines}
+
+
+@pytest.mark.parametrize(("registered_count", "expected_count"), [(0, 0), (2, 3), (2**62, 0)])
+async def test_tower_with_a_reused_id_continues_above_the_registered_count(core, registered_count, expected_count):
+    core.registered_counts["tower-1"] = registered_count
+    await core.push(lambda deployment: deployment.remove_tower("tower-1"))
+    await core.push(lambda deployment: deployment.add_tower("tower-1", "hub-1"))
+    await core.push()
+    assert core.get_fleet().towers_by_id["tower-1"].rehome_count == expected_count
 
 
 @pytest.mark.parametrize("is_pulled", [False, True])

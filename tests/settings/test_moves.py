@@ -1,6 +1,7 @@
 """Moves of towers between three hubs. The tests set each tower's parent, which generation polls would select."""
 
 import asyncio
+import shutil
 from unittest import mock
 
 import pytest
@@ -57,7 +58,8 @@ async def test_a_single_machine_passes_on_a_move_only_by_force(tmp_path, is_forc
         await leave_one_machine(fleet)
         with open_deployment(fleet.fleet_path) as deployment:
             deployment.rehome_tower("mobile", "west")
-            for package in build_packages(deployment, deployment.fleet, 1, {"mobile": {"east"}}, is_forced=is_forced):
+            forced_ids = {"mobile"} if is_forced else set()
+            for package in build_packages(deployment, deployment.fleet, 1, {"mobile": {"east"}}, forced_ids=forced_ids):
                 await fleet.call_core("a", WRITE_SETTINGS, package)
         await wait_until(lambda: fleet.contexts["fixed"].settings_version == 1, 60)
         if not is_forced:
@@ -90,12 +92,15 @@ async def test_a_move_is_refused_without_a_write_quorum_of_hubs(tmp_path):
             await fleet.push(lambda deployment: deployment.rehome_tower("mobile", "west"))
 
 
-async def test_a_move_that_no_hub_can_record_is_refused_unless_it_is_forced(tmp_path):
+async def test_a_move_that_no_hub_can_record_is_refused_unless_it_is_forced_and_the_tower_has_a_watermark(tmp_path):
     async with run_fleet(tmp_path, standby_hub=False) as fleet:
         await leave_one_machine(fleet)
         with pytest.raises(InputError, match=r"nothing was sent: the hub or standby of mobile changes.*--force"):
             await fleet.push(lambda deployment: deployment.rehome_tower("mobile", "west"))
-        await fleet.push(force=True)
+        with pytest.raises(InputError, match="--force moves only a tower with a watermark_directory"):
+            await fleet.push(force=True)
+        changes = {"mobile": {"watermark_directory": "/nvram"}}
+        await fleet.push(lambda deployment: deployment.change_towers(changes), force=True)
         assert get_placement(fleet, "mobile", "mobile") == ("west", None)
 
 
@@ -222,12 +227,32 @@ async def test_a_hub_admits_an_unlisted_tower_only_for_its_settings(tmp_path):
             sync._referrals._check_caller(peer, POLL_HUB.name)
 
 
-async def test_the_core_refers_neither_a_removed_tower_nor_one_whose_move_is_open(tmp_path):
+async def test_the_core_refers_neither_a_removed_tower_nor_one_whose_move_is_unrecorded(tmp_path):
     async with run_fleet(tmp_path, standby_hub=False) as fleet:
-        await stop_nodes(fleet, TOWER_IDS)
+        await stop_nodes(fleet, (*TOWER_IDS, *EAST_IDS))
         await fleet.push(
             lambda deployment: [deployment.rehome_tower("mobile", "west"), deployment.remove_tower("fixed")]
         )
-        for tower_id in TOWER_IDS:
-            with pytest.raises(RejectedError, match="without an open move"):
-                await fleet.call_core("a", READ_TOWER_SETTINGS, tower_id, "east-a")
+        for tower_id, message in (("mobile", "has not recorded its open move"), ("fixed", "has no settings of")):
+            with pytest.raises(RejectedError, match=message):
+                await fleet.call_core("a", READ_TOWER_SETTINGS, tower_id, "west-a")
+
+
+async def test_tower_from_before_its_last_move_is_referred_once_its_open_move_is_committed(tmp_path):
+    async with run_fleet(tmp_path, standby_hub=False, hub_ids=HUB_IDS) as fleet:
+        directory = tmp_path / "nodes" / "mobile"
+        image = shutil.copytree(directory, tmp_path / "image", ignore=shutil.ignore_patterns(".tmp"))
+        await fleet.push(lambda deployment: deployment.rehome_tower("mobile", "west"))
+        await stop_nodes(fleet, ["mobile"])
+        result = await fleet.push(lambda deployment: deployment.change_towers({"mobile": {"standby_hub": "north"}}))
+        commit_moves = mock.AsyncMock(return_value=False)
+        for machine_id in EAST_IDS:
+            fleet.contexts[machine_id].commit_moves = commit_moves
+        shutil.rmtree(directory)
+        image.rename(directory)
+        fleet.start_node("mobile")
+        await wait_until(lambda: commit_moves.await_count > 1, 30)
+        assert fleet.stores["mobile"].get_version() == 0
+        commit_moves.assert_awaited_with(result.version)
+        commit_moves.return_value = True
+        await wait_until(lambda: get_placement(fleet, "mobile", "mobile") == ("west", "north"), 60)

@@ -234,7 +234,7 @@ async def test_a_hub_is_removed_only_without_towers_and_unfolded_deltas(tmp_path
             await fleet.push()
         fleet.contexts["west-b"].has_unfolded_deltas = lambda: False
         assert (await fleet.push()).confirmed_count == 8
-        with pytest.raises(CallError, match="lists no hub with ID west-a"):
+        with pytest.raises(CallError, match="of west-a is revoked"):
             await fleet.call_core("a", LIST_SETTINGS, Empty(), "west-a")
 
 

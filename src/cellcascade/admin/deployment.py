@@ -32,7 +32,12 @@ from cellcascade.admin.authority import (
 )
 from cellcascade.admin.fleet_text import parse_document, parse_without_entries
 from cellcascade.admin.inventory import DEFAULT_WATERMARK_DIRECTORY, check_addresses
-from cellcascade.admin.monitoring import CONFIGURATION_FILE, is_generated_configuration, render_prometheus_files
+from cellcascade.admin.monitoring import (
+    ALERT_RULES_PATH,
+    CONFIGURATION_FILE,
+    is_generated_configuration,
+    render_prometheus_files,
+)
 from cellcascade.admin.systemd import render_drop_ins, render_units
 from cellcascade.admin.tower_changes import TowerChanges, plan_tower_move
 from cellcascade.admin.validation import check_fleet
@@ -283,6 +288,13 @@ class Deployment:
         with self._edit_fleet() as document:
             self._add_revocations(document, serials)
 
+    def revoke_removed_nodes(self, running: Fleet) -> None:
+        """Revoke the nodes of `running` whose entries were deleted by hand, because their IDs may be used again."""
+        removed_ids, revoked = set(running.node_ids).difference(self.fleet.node_ids), self.fleet.revoked_certificates
+        if holder_ids := {item.id for item in self._issued if item.id in removed_ids and not item.is_revoked(revoked)}:
+            with self._edit_fleet() as document:
+                self._add_revocations(document, self._list_serials(holder_ids - self._get_roles().keys()))
+
     def renew_credentials(
         self, holder_ids: Sequence[str], validity_days: int = DEFAULT_VALIDITY_DAYS, replace_keys: bool = False
     ) -> None:
@@ -405,8 +417,7 @@ class Deployment:
             self.adopt_revocations(fleet)
             self.set_settings_version(fleet.settings_version)
             return None
-        names = (f"{self.fleet_path.name}.before-pull-{number}" for number in itertools.count(1))
-        name = next(name for name in names if self._disk.get_size(name) is None)
+        name = self._find_unused_name(f"{self.fleet_path.name}.before-pull")
         self._disk.write_file(name, self.fleet_path.read_bytes())
         self._write_fleet(tomlkit.dumps(_convert_to_tables(fleet)))
         return self.fleet_path.with_name(name)
@@ -489,6 +500,17 @@ class Deployment:
 
     def update_units(self) -> None:
         self._update_systemd_files(render_units(self.fleet))
+
+    def update_alert_rules(self) -> None:
+        """Keep the replaced rules beside the new ones, because they may have been edited."""
+        name, rules = f"prometheus/{ALERT_RULES_PATH.name}", ALERT_RULES_PATH.read_bytes()
+        if self._disk.get_size(name) is not None and (replaced := self._disk.read_file(name)) != rules:
+            self._update_file(self._find_unused_name(f"{name}.before-migrate"), replaced)
+        self._update_file(name, rules)
+
+    def _find_unused_name(self, prefix: str) -> str:
+        names = (f"{prefix}-{number}" for number in itertools.count(1))
+        return next(name for name in names if self._disk.get_size(name) is None)
 
     def _update_systemd_files(self, files: dict[str, str]) -> None:
         for name, text in files.items():

@@ -32,12 +32,12 @@ def build_packages(
     former_hubs: dict[str, set[str]],
     replaced_ids: Set[str] = frozenset(),
     push_id: str = "",
-    is_forced: bool = False,
+    forced_ids: Set[str] = frozenset(),
     standby_trial_ids: Set[str] = frozenset(),
 ) -> list[Package]:
     """Return one package for each hub, and then the core's. A tower's `former_hubs` forward its new hub's package.
 
-    Unless `is_forced`, a hub passes the towers in `former_hubs` their package only after it has recorded their move.
+    Except for `forced_ids`, the towers in `former_hubs` get their package only after a hub has recorded their move.
     """
     authority, revoked = deployment.authority, fleet.revoked_certificates
     fleet = replace(fleet, settings_version=version, revoked_certificates=frozenset())
@@ -48,6 +48,7 @@ def build_packages(
         for hub_id in former_hubs.get(tower.id, set()) - {tower.hub}:
             moving_towers[hub_id].append(tower)
 
+    moving_ids = former_hubs.keys() - forced_ids
     parts = {hub.id: _build_part(fleet, hub, moving_towers[hub.id]) for hub in fleet.hubs}
     records: defaultdict[str, list[IssuedCertificate]] = defaultdict(list)
     for record in deployment.list_issued():
@@ -88,7 +89,9 @@ def build_packages(
             ),
             revoked_machines={key: serial for key, serial in revoked_machines.items() if key in part.machines_by_id},
             hub_ids=frozenset(fleet.hubs_by_id if is_for_machines else ()),
-            moving_ids=frozenset(former_hubs.keys() & part.towers_by_id if is_for_machines and not is_forced else ()),
+            moving_ids=frozenset(
+                moving_ids.intersection(part.towers_by_id if is_for_machines else reader_ids) if hub else ()
+            ),
             standby_trial_ids=frozenset(key for key in reader_ids if key in standby_trial_ids),
             issued=[record for record in issued if record.role in list(Role)],
             issued_restricted=[record for record in issued if record.role not in list(Role)],

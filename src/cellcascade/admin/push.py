@@ -50,6 +50,8 @@ class PushResult:
     """The nodes for which the next step of a key rotation waits."""
     stranded_ids: list[str]
     """The disconnected towers all of whose hubs are removed. They need a copy of their new hub's fleet file."""
+    restored_version: int | None = None
+    """The `settings_version` of the fleet file, if this push has undone the settings of later versions with it."""
 
 
 class HubInUseError(InputError):
@@ -76,6 +78,12 @@ class Push:
         self._replaced_ids: set[str] = set()
         """The holders of the certificates that this push revokes. Whatever reports under such an ID cannot confirm."""
         self._is_forced = False
+        self._forced_ids: set[str] = set()
+        """The towers that get their move although no hub has recorded it."""
+        self._rejected_versions: dict[str, int] = {}
+        """The confirmed version of each node that has reported a problem with its settings during this command."""
+        self._restored_version: int | None = None
+        self._registered_counts: dict[str, int] = {}
         self._standby_trial_ids: set[str] = set()
 
     async def push_settings(self, force: bool = False) -> PushResult:
@@ -91,17 +99,20 @@ class Push:
             raise InputError(f"--discard-hub names {unknown_ids[0]!r}, which is not a hub of the running fleet")
         await self._check_removed_hubs(previous)
         await self._read_progress()
+        self._forced_ids = self._list_forceable_ids(previous) if force else set()
         await self._check_moves(previous)
         await self._check_added_towers(previous)
+        deployment.revoke_removed_nodes(previous)
         unsent_records = deployment.list_issued()[state.sent_record_count :]
         deployment.adopt_revocations(core_fleet, {record.serial for record in unsent_records if record.is_renewal})
         if state.key_step != deployment.authority.step_count:  # The command of that step may have been interrupted.
             deployment.update_shared_keys()
         self._member_ids = deployment.list_unrevoked_node_ids()
-        if counts := state.assign_rehome_counts(previous, deployment.fleet):
+        if counts := state.assign_rehome_counts(previous, deployment.fleet, self._registered_counts):
             deployment.change_towers({key: {"rehome_count": count} for key, count in counts.items()})
         self._standby_trial_ids = self._list_moves_to_lost_hubs(previous)
         state.add_moves(previous, deployment.fleet)
+        running_fleet, connected_ids = previous, set(self._progress)
         open_push = state.open_push = await self._open_push(previous)
         previous = decode_fleet(open_push.previous_fleet)
         serials = deployment.fleet.revoked_certificates - previous.revoked_certificates
@@ -109,18 +120,7 @@ class Push:
         self._replaced_ids = {key for serial, key in deployment.get_holder_ids().items() if serial in serials}
         self._check_replaced_hubs(core_fleet)
         lost_ids = await self._distribute_fleet(deployment.fleet, previous, open_push.awaited_ids)
-        reverted = revert_fleet(previous, deployment.fleet, self._replaced_ids)
-        cut_off_ids = lost_ids - {key for key, node in self._progress.items() if node.is_unstored}
-        causes = self._describe_nodes(cut_off_ids)
-        if is_reverted := bool(cut_off_ids) and reverted != deployment.fleet:
-            await self._send_revert(reverted)
-        state.open_push = None
-        deployment.write_state(STATE_FILE, state)
-        if is_reverted:
-            raise InputError(
-                f"settings version {self._version - 1} was reverted, because connected nodes did not confirm it: "
-                f"{causes}. Revocations, removals and keys stay in effect. Correct the fleet file, and push again"
-            )
+        await self._close_push(lost_ids, connected_ids, previous, running_fleet)
         has_finished_moves = state.remove_moves(self._list_confirmed_ids())
         is_rotating = (force or not state.key_step_pending_ids) and deployment.activate_new_keys()
         if is_rotating:
@@ -184,6 +184,35 @@ class Push:
         await self._confirm_revocations()
         return self._summarize(() if force else lost_ids)
 
+    async def _close_push(self, lost_ids: set[str], connected_ids: set[str], previous: Fleet, running: Fleet) -> None:
+        """Raise InputError if the settings may have cut off one of `lost_ids`, which have not confirmed them.
+
+        `previous` precedes `running` if earlier pushes were interrupted. Invariant: their settings are reverted only if
+        a node has reported that it runs none of them. A silent node may have confirmed them, and then stopped.
+        """
+        fleet, progress = self._deployment.fleet, self._progress
+        lost_ids = lost_ids - {key for key, node in progress.items() if node.is_unstored}
+        versions = self._rejected_versions | {key: node.version for key, node in progress.items()}
+        is_rejected = any(versions[key] <= previous.settings_version for key in lost_ids & versions.keys())
+        base, causes, error = previous if is_rejected else running, self._describe_nodes(lost_ids), None
+        reverted = revert_fleet(base, fleet, self._replaced_ids)
+        if (is_rejected or lost_ids & connected_ids) and reverted != fleet:
+            await self._send_revert(reverted)
+            error = (
+                f"settings version {self._version - 1} was reverted, because connected nodes did not confirm it: "
+                f"{causes}. The fleet runs the settings of version {base.settings_version} again, but revocations, "
+                "removals and keys stay in effect. Correct the fleet file, and push again"
+            )
+        elif lost_ids - progress.keys() and revert_fleet(previous, fleet, self._replaced_ids) != fleet:
+            error = (
+                f"settings version {self._version} is in effect, but these nodes have not reported since an "
+                f"interrupted push: {causes}. If that push has cut them off, undo its edit of the fleet file, and push"
+            )
+        self._state.open_push = None
+        self._deployment.write_state(STATE_FILE, self._state)
+        if error:
+            raise InputError(error)
+
     async def _send_revert(self, reverted: Fleet) -> None:
         """The revert of a move is another move. It may return a tower to a lost hub, and so to its standby."""
         state, sent = self._state, self._deployment.fleet
@@ -215,6 +244,8 @@ class Push:
                 f"settings version {self._version} is in effect, but its revocations may not survive the loss of the "
                 f"core's machines. Push again once half of the hubs are connected: {error}"
             ) from error
+        if not self._list_confirmed_ids().issuperset(self._deployment.fleet.site_ids):
+            await asyncio.sleep(messages.REVOCATIONS_LEASE_S)  # A site that is cut off then refuses operators.
         self._state.has_unconfirmed_revocations = False
         self._deployment.write_state(STATE_FILE, self._state)
 
@@ -278,7 +309,11 @@ class Push:
             certificates = await read_pushed_certificates(deployment, self._transport, upgraded_ids)
             unrecorded_ids = deployment.list_unrecorded_ids(certificates)
         check_directory(deployment, self._state, version, candidates, unrecorded_ids)
+        if deployment.fleet.settings_version < version:
+            self._restored_version = deployment.fleet.settings_version
         self._version = max(self._version, version, *self._state.push_ids)
+        counts = (entry for response, _ in results for entry in response.registered_counts.items())
+        self._registered_counts = dict(sorted(counts, key=lambda entry: entry[1]))
         await self._wait_for_first_reports(max(response.report_delay_s for response, _ in results))
         return newest
 
@@ -330,8 +365,10 @@ class Push:
                 "That takes until the next generation, which a pause or a held import delays"
             )
         else:
-            await self._read_current_release(consequence)
-            return
+            release = await self._read_current_release(consequence)
+            if not (release and release.read_back):
+                return
+            cause = "the core is still reading generations back from the hubs, and this one may hold their only copy"
         await self._read_progress()
         raise (HubInUseError if _has_majority(hub, self._progress) else InputError)(
             f"{consequence}, because {cause}. If the hub is destroyed, run `fleet retire-hub {hub.id} --destroyed`, or "
@@ -362,31 +399,48 @@ class Push:
                     "Stop them, and run `cellcascade fleet push`"
                 )
 
+    def _list_forceable_ids(self, previous: Fleet) -> set[str]:
+        """Return the towers that cannot go back after an unrecorded move and a restore from an image.
+
+        They have a watermark of their own, or one of the hubs that would vouch for their old generation is destroyed.
+        """
+        state, discarded_ids = self._state, set(self._discarded_hub_ids)
+        return {
+            tower.id
+            for tower in previous.towers
+            if self._deployment.fleet.towers_by_id.get(tower.id, tower).watermark_directory
+            or discarded_ids & {tower.hub, previous.standby_hub_ids.get(tower.id), *state.former_hubs.get(tower.id, ())}
+        }
+
     async def _check_moves(self, previous: Fleet) -> None:
-        """Raise InputError if no hub would pass a connected tower its move, so that the push would be reverted."""
+        """Raise InputError if no hub can record the move of a connected tower, or one that --force cannot make safe."""
         fleet = self._deployment.fleet
         recording_ids = {hub.id for hub in fleet.hubs if _has_majority(hub, self._progress)}
-        moves = {old.id: old.hub for old, _ in list_moves(previous, fleet) if old.id in self._progress}
-        if not moves or self._is_forced:
+        moves = {
+            old.id: old.hub
+            for old, _ in list_moves(previous, fleet)
+            if (self._is_forced or old.id in self._progress) and old.id not in self._forced_ids
+        }
+        if not moves:
             return
         standby_ids = previous.standby_hub_ids
         if tower_ids := [key for key in moves if recording_ids.isdisjoint((moves[key], standby_ids.get(key)))]:
             cause = "neither present one has two connected machines"
         else:
-            release = await self._read_current_release("no tower can move without --force")
+            release = await self._read_current_release("no move can be recorded")
             hub_sets = get_hub_sets(release, previous) if release else ()
             if all(has_write_quorum(hub_ids, recording_ids) for hub_ids in hub_sets):
                 return
             tower_ids, cause = list(moves), "fewer than half of the hubs have two connected machines"
         raise InputError(
             f"nothing was sent: the hub or standby of {format_list(tower_ids)} changes, but {cause} to record that. "
-            "Start them, or run `fleet push --force`; such a tower can then return to an older generation if it is "
-            "restored from an image"
+            "Start them. --force moves only a tower with a watermark_directory, or one of a destroyed hub, because "
+            "another could return to an older generation if it is restored from an image"
         )
 
     async def _wait_for_moved_towers(self, hub: Hub, running: Fleet) -> list[str]:
         """Return the towers that may still use their former `hub`. If none does, let its earlier reports expire."""
-        former_hubs = self._state.former_hubs
+        former_hubs = self._state.list_forwarding_hubs(running)
         tower_ids = [key for key in running.towers_by_id if hub.id in former_hubs.get(key, ())]
         if not tower_ids:
             return []
@@ -448,11 +502,11 @@ class Push:
             hub_ids,
             self._replaced_ids,
             push_id,
-            self._is_forced,
+            self._forced_ids,
             self._standby_trial_ids,
         )
         deployment.set_settings_version(self._version)
-        state.sent_record_count = len(deployment.list_issued())
+        state.sent_record_count, state.sent_file_name = len(deployment.list_issued()), deployment.fleet_path.name
         state.unstored_counts = {tower.id: tower.rehome_count for tower in fleet.towers if tower.id in hub_ids}
         if state.key_step != deployment.authority.step_count:
             state.key_step, state.key_step_version = deployment.authority.step_count, self._version
@@ -492,6 +546,7 @@ class Push:
         if views:
             entries = (entry for view in views for entry in view.items())
             self._progress = dict(sorted(entries, key=lambda entry: entry[1].version))
+            self._rejected_versions |= {key: node.version for key, node in self._progress.items() if node.problem}
         elif not self._progress:
             raise UnreachableError(f"no core site reports the fleet's state: {format_errors(errors)}")
 
@@ -523,6 +578,7 @@ class Push:
             problems=self._get_problems(),
             rotation_pending_ids=sorted(pending_ids),
             stranded_ids=sorted(stranded_ids),
+            restored_version=self._restored_version,
         )
 
 

@@ -1,6 +1,6 @@
 """What a deployment directory remembers of its pushes, and the check that it has made the newest one."""
 
-from collections.abc import Set
+from collections.abc import Mapping, Set
 
 import msgspec
 
@@ -12,6 +12,8 @@ from cellcascade.settings.encoding import decode_fleet
 from cellcascade.settings.messages import Settings
 
 STATE_FILE = f"{AUTHORITY_DIRECTORY}/push.v1.json"
+MAX_REHOME_COUNT = 1 << 31
+"""A tower states its own count to the core. A higher one is false, and is not adopted."""
 
 
 class OpenPush(msgspec.Struct, frozen=True):
@@ -46,9 +48,15 @@ class PushState(msgspec.Struct):
     """For each tower with an unconfirmed change of its hub or standby, the standbys that it may still poll."""
     unstored_counts: dict[str, int] = {}
     """The `rehome_count` of each moving tower in signed settings that only a minority of the core nodes may store."""
+    sent_file_name: str = ""
+    """The fleet file of the last push. The commands of earlier releases delete this field."""
 
-    def assign_rehome_counts(self, previous: Fleet, fleet: Fleet) -> dict[str, int]:
+    def assign_rehome_counts(
+        self, previous: Fleet, fleet: Fleet, registered_counts: Mapping[str, int] = {}
+    ) -> dict[str, int]:
         """Return the counts that `fleet` must raise in order to follow `previous`, the newest stored settings.
+
+        `registered_counts` are from the core, which also knows removed towers and moves by copied files.
 
         Invariant: each change of a tower's hub or standby raises its count, and nothing lowers it. A hub's record or
         an image from an earlier placement therefore never matches a later one, even after a revert.
@@ -56,6 +64,9 @@ class PushState(msgspec.Struct):
         counts = {tower.id: tower.rehome_count for tower in previous.towers}
         counts |= {old.id: old.rehome_count + 1 for old, _ in list_moves(previous, fleet)}
         counts |= {key: max(count + 1, counts.get(key, 0)) for key, count in self.unstored_counts.items()}
+        for tower in fleet.towers:
+            if max(tower.rehome_count, counts.get(tower.id, 0)) < registered_counts.get(tower.id, 0) < MAX_REHOME_COUNT:
+                counts[tower.id] = registered_counts[tower.id] + 1
         return {tower.id: counts[tower.id] for tower in fleet.towers if tower.rehome_count < counts.get(tower.id, 0)}
 
     def add_moves(self, previous: Fleet, fleet: Fleet) -> None:
@@ -121,9 +132,10 @@ def _list_members(fleet: Fleet) -> set[tuple[str, str, str]]:
 
 
 def _is_restored_file(deployment: Deployment, state: PushState, settings: Settings) -> bool:
-    """Return whether the operator has only undone settings of this directory's pushes, with an earlier fleet file."""
+    """Return whether the operator has replaced the file of the last push with an earlier one of the same members."""
     return (
-        state.push_ids.get(settings.version) == settings.push_id
+        state.sent_file_name == deployment.fleet_path.name
+        and state.push_ids.get(settings.version) == settings.push_id
         and settings.hub_id is None
         and _list_members(decode_fleet(settings.fleet)) == _list_members(deployment.fleet)
     )

@@ -29,6 +29,7 @@ from cellcascade.admin.inventory import (
 from cellcascade.admin.push_state import is_push_unfinished
 from cellcascade.admin.systemd import ARCHIVE_DIRECTORY
 from cellcascade.admin.tower_changes import compare_inventory, describe_changes, plan_hub_move
+from cellcascade.admin.validation import check_fleet
 from cellcascade.cli.options import DEFAULT_FLEET_PATH, CredentialsOption, FleetOption, JsonOption, print_result
 from cellcascade.cli.push import TargetsOption, pull_fleet, push_fleet, retire_hub, retire_keys, rotate_key, run_push
 from cellcascade.cli.tables import format_table
@@ -317,11 +318,18 @@ def split_fleet(fleet: FleetOption = DEFAULT_FLEET_PATH, as_json: JsonOption = F
 def migrate_fleet(fleet: FleetOption = DEFAULT_FLEET_PATH, as_json: JsonOption = False) -> None:
     """Remove the settings that this release no longer has, and update the generated files."""
     changes = migrate_fleet_file(fleet)
-    load_fleet(fleet)
+    migrated = load_fleet(fleet)
+    try:
+        check_fleet(migrated, migrated.cores_by_id)
+    except InputError as error:
+        raise InputError(
+            f"the daemons of this release would refuse {fleet}: {error}. Correct it, and migrate it again"
+        ) from error
     if (fleet.parent / AUTHORITY_DIRECTORY).is_dir():
         with open_deployment(fleet) as deployment:
             deployment.split_fleet()
             deployment.update_units()
+            deployment.update_alert_rules()
             deployment.update_shared_keys()
         changes += [f"Updated {path}." for path in deployment.changed_paths]
     print_result(as_json, {"changes": changes}, "\n".join(changes) or f"{fleet} has no obsolete setting.")

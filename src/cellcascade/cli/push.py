@@ -180,6 +180,11 @@ def _describe_result(deployment: Deployment, result: "PushResult", paths: list[s
     from cellcascade.admin.push import format_list
 
     lines = [f"{result.confirmed_count:,} nodes run settings version {result.version}."]
+    if result.restored_version is not None:
+        lines.append(
+            f"{deployment.fleet_path.name} was a copy from settings version {result.restored_version}, so this push "
+            "has undone every later change of a setting."
+        )
     if result.disconnected_ids:
         lines.append(f"Not connected, and updated when they return: {format_list(result.disconnected_ids)}.")
     if result.stranded_ids:

@@ -75,11 +75,11 @@ async def run_core(
             store = supervisor.store
             components += [PeerTunnel(context, credentials, socket_directory), supervisor]
         service = CoreService(context, transport, router, store, credentials.keyring)
-        components.append(
-            CoreSettingsService(
-                context, transport, router, settings, service.fleet_status, service.has_confirmed_revocations
-            )
+        settings_service = CoreSettingsService(
+            context, transport, router, settings, service.fleet_status, service.has_confirmed_revocations
         )
+        settings_service.get_registered_counts = lambda: service.replica.snapshot.state.tower_registry.rehome_counts
+        components.append(settings_service)
         if context.fleet.cores_by_id[context.node_id].witness:
             components.append(HttpEndpoints(context))
         else:

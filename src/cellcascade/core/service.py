@@ -64,6 +64,7 @@ class CoreService:
         ValidationSetService(context, site_router, replica, leadership)
         revocations = RevocationService(context, site_router, replica, leadership)
         self.has_confirmed_revocations = revocations.has_confirmed_revocations
+        self._runners.append(revocations.run)
         add_watch_handler(site_router, replica)
         if not is_witness:
             client = QuorumClient(context, transport, router, leadership.is_leader)

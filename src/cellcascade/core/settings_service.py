@@ -9,6 +9,7 @@ from cellcascade.config.fleet import Role
 from cellcascade.core.audit import log_command
 from cellcascade.core.confirmed_versions import ConfirmedVersions
 from cellcascade.core.fleet_status import DISCONNECT_INTERVAL_COUNT, FleetStatus
+from cellcascade.generation.messages import ACTIVATION_QUORUM
 from cellcascade.link.identity.keyring import decode_signing_key, derive_verify_key
 from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
@@ -39,6 +40,7 @@ class CoreSettingsService(SettingsSync):
         has_confirmed_revocations: Callable[[], bool],
     ) -> None:
         super().__init__(context, transport, router, store)
+        self.get_registered_counts: Callable[[], dict[str, int]] = dict
         self._fleet_status = status
         self._statements = StatementService(
             context, transport, router, store, self._install_lock, has_confirmed_revocations
@@ -118,15 +120,25 @@ class CoreSettingsService(SettingsSync):
         return self._hub_packages.get(scope) or await super()._read_package(peer, scope)
 
     async def _read_tower_package(self, peer: Peer, tower_id: str) -> Package:
-        """A tower with an unconfirmed move gets it only from a hub that has recorded it."""
+        """A tower gets an unconfirmed move only once it is recorded. The calling hub then commits it."""
         self._check_caller(peer)
         tower = self._context.fleet.towers_by_id.get(tower_id)
         package = self._hub_packages.get(tower.hub) if tower else None
-        if package is None or tower_id in decode_settings(package).moving_ids:
-            raise RejectedError(f"{self._context.node_id} has no settings of {tower_id[:64]!r} without an open move")
-        if (tower_package := package.select_forwarded(tower_id)) is None:
-            raise RejectedError(f"the settings of {tower_id}'s hub include none for it")
+        if package is None or (tower_package := package.select_forwarded(tower_id)) is None:
+            raise RejectedError(f"{self._context.node_id} has no settings of {tower_id[:64]!r}")
+        if tower_id in decode_settings(package).moving_ids and not self._is_move_recorded(tower_id, tower_package):
+            raise RejectedError(f"a hub of {tower_id} has not recorded its open move")
         return tower_package.restrict_to_node(tower_id)
+
+    def _is_move_recorded(self, tower_id: str, tower_package: Package) -> bool:
+        """The settings do not name the hubs of the tower's last placement, so each hub that forwards it must count."""
+        settings, nodes = decode_settings(tower_package), self._fleet_status.get_known_nodes()
+        return tower_id in settings.moving_ids and all(
+            sum(item.id in nodes and nodes[item.id].settings_version >= settings.version for item in hub.machines)
+            >= ACTIVATION_QUORUM
+            for hub in self._context.fleet.hubs
+            if hub.id in self._hub_packages and self._hub_packages[hub.id].select_forwarded(tower_id)
+        )
 
     async def _handle_offer(self, peer: Peer, package: Package) -> Empty:
         """Revocations apply first, so that a full disk does not delay them."""
@@ -212,6 +224,7 @@ class CoreSettingsService(SettingsSync):
             self._store.get_adopted_serials(),
             self._statements.nonce,
             max(report_time - asyncio.get_running_loop().time(), 0.0) if is_awaiting else 0.0,
+            self.get_registered_counts(),
         )
 
     async def _get_progress(self, peer: Peer, request: Empty) -> dict[str, NodeProgress]:

@@ -17,6 +17,8 @@ MAX_PACKAGE_BYTES = 64 << 20
 """The limit of an operator's call. One million revoked certificates need 42 MB."""
 MAX_DRAINED_AGE_S = 20.0
 """The age limit of a report in LIST_DRAINED_MACHINES. A hub machine polls each site at least every 9 s."""
+REVOCATIONS_LEASE_S = 10.0
+"""A core node trusts its revocations for this long after it has started a successful read of the core's state."""
 REVOCATIONS_UNCONFIRMED = (
     "the core may lack revocations, because it has yet to recover or to receive the settings of the last revocation; "
     "run this command in the deployment directory that has authority/"
@@ -115,6 +117,8 @@ class CoreSettings(msgspec.Struct, frozen=True):
     """As from GET_NONCE. The command of release 0.4.3 takes a node without one for an older release."""
     report_delay_s: float = 0.0
     """After a start of the node, the remaining time in which a running node may not have reported yet."""
+    registered_counts: dict[str, int] = {}
+    """`TowerRegistry.rehome_counts`."""
 
 
 class VersionQuery(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -9,6 +9,7 @@ from cellcascade.config.fleet import Role
 from cellcascade.link.rpc import Peer, RejectedError, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.settings.chunks import READ_CHUNK, read_large_response
+from cellcascade.settings.encoding import decode_settings
 from cellcascade.settings.messages import LIST_SETTINGS, READ_SETTINGS, READ_TOWER_SETTINGS, Package
 
 REFERRAL_LIFETIME_S = 60.0
@@ -39,6 +40,9 @@ class Referrals:
             try:
                 package = await read_large_response(self._transport, site_id, READ_TOWER_SETTINGS, tower_id)
             except RejectedError:
+                continue
+            settings = await asyncio.to_thread(decode_settings, package)
+            if tower_id in settings.moving_ids and not await self._context.commit_moves(settings.version):
                 continue
             self._packages[tower_id] = loop.time() + REFERRAL_LIFETIME_S, package
             self._context.log.emit_event("tower_referred", tower=tower_id)

@@ -6,6 +6,7 @@ import pytest
 
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import UnreachableError
+from cellcascade.settings.messages import REVOCATIONS_LEASE_S
 from tests.core.recovery.support import (
     OTHER_MACHINE_IDS,
     TWO_HUBS,
@@ -46,6 +47,18 @@ def set_settings_version(core, node_ids, version):
 def list_serving_ids(core):
     """Return the core nodes that serve an operator who has not proved the authority's key."""
     return [core_id for core_id, service in core.services.items() if service.has_confirmed_revocations()]
+
+
+@run_on_core(run_simulated_hub)
+async def test_site_that_is_cut_off_from_the_other_core_nodes_stops_serving_operators(core):
+    await asyncio.sleep(10)
+    assert list_serving_ids(core) == list(CORE_IDS)
+    core.network.blocked_pairs.update(("west", key) for key in CORE_IDS)
+    await asyncio.sleep(REVOCATIONS_LEASE_S)
+    assert "west" not in list_serving_ids(core)
+    core.network.blocked_pairs.clear()
+    await asyncio.sleep(20)
+    assert list_serving_ids(core) == list(CORE_IDS)
 
 
 @pytest.mark.parametrize("is_published", [False, True])

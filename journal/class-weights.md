@@ -47,6 +47,33 @@ every stage uses, and in the log loss of the import's validation: with a 5% clas
 A gate of 0.4.3 first decoded as having final weights, and none. A rollback to a weighted import of that release then lost its recall again, so the
 default of the field is now "provisional".
 
+## Overconfidence is not a weight
+
+The slope did not keep overconfidence from counting as a shift. A model of a 10% class with the right mean probability needs a slope below 1 *and* a bias, and the
+bias passed for weights. The temperature was fitted with those divided out, but served with them, which pulled every probability over the costs' threshold.
+
+| Option | Why not |
+| --- | --- |
+| A bias in the gate | It gives the best log loss, but is a new hashed field that towers of 0.5.0 would ignore, and it still guarantees nothing about the cost |
+| Fit the shift at slope 1 | Not built. The logits of a deep tree are saturated, so a small error of its mean needs a large shift |
+| **Limit the shift to the weights at which training leaves the biases alone, and guard the cost** | |
+
+Those weights solve one linear system of the soft confusion matrix, and are 1 for a model whose mean probabilities are right. The guard is needed too: the tree below never
+had false weights. Handoff share and cost per row on 34,142 rows of held-out driving days, with costs `[[0, 1], [8, 0]]`, in one process; learning is 10 generations on those rows:
+
+| Model | Framework | `publish`, 0.5.0 | `publish`, now | Learned, 0.5.0 | Learned, now |
+| --- | --- | --- | --- | --- | --- |
+| LightGBM, 300 trees | 22%, 0.391 | 35%, 0.395 | 27%, 0.379 | 22%, 0.381 | 22%, 0.382 |
+| MLP | 19%, 0.461 | 50%, 0.513 | 29%, 0.450 | 50%, 0.500 | 20%, 0.429 |
+| Tree of depth 12 | 19%, 0.516 | 79%, 0.829 | 19%, 0.516 | 78%, 0.825 | 20%, 0.511 |
+| Naive Bayes | 26%, 0.479 | 100%, 0.914 | 36%, 0.461 | 42%, 0.486 | 42%, 0.486 |
+| Logistic | 25%, 0.452 | 25%, 0.452 | 25%, 0.452 | 24%, 0.449 | 24%, 0.449 |
+| LightGBM, balanced | 62%, 0.568 | 67%, 0.614 | 62%, 0.568 | 62%, 0.567 | 62%, 0.567 |
+| Logistic, weights 1 and 3 | 57%, 0.566 | 67%, 0.629 | 57%, 0.566 | 57%, 0.560 | 57%, 0.560 |
+
+Stored generations are not rewritten. Learning has trained their false weights into the biases, so outcomes now confirm them, and only the original file
+still has the operating point. The operator publishes it again.
+
 ## Cost
 
 A small fleet learns 16 times more slowly until the core has 100 rare labels: 31 generations with two towers and a 5% class. Calibration rows

@@ -23,7 +23,11 @@ A monotonic time needs an offset, which a restarted machine has lost.
 
 **Cost.** 9 bytes per sample, which older releases ignore. Four towers must report before one is refused, and towers
 whose clocks are behind delay that by their error. A tower that becomes faulty during an outage gets its queued deltas
-accepted. The race remains for towers of 0.4.0 and earlier, and for a tower whose clock is periods behind the others'.
+accepted. The race remains for towers of 0.4.0 and earlier.
 
-**Test.** The tests of drift, of clocks and of forgotten samples in `tests/hub/deltas/test_screening.py`. Those without end
-times and with a clock that is periods behind are marked `xfail`.
+**A slow clock.** The first outlier's end time came from the accused tower's own clock. If that was periods behind, old samples of the
+others counted as later ones. The reference is now the hub's wall-clock time at which the first outlier arrived. A hub whose clock is
+ahead of its towers' delays a refusal by that error, and the race needs most other towers' clocks to be ahead.
+
+**Test.** The tests of drift, of clocks and of forgotten samples in `tests/hub/deltas/test_screening.py`. That without end
+times is marked `xfail`.

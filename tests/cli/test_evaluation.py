@@ -7,6 +7,7 @@ from cellcascade.cli.app import create_app
 from cellcascade.model.format.files import write_model_pair
 from cellcascade.model.training.evaluation import evaluate_pair
 from tests.local_fleet import LocalFleet
+from tests.model.onnx_files import write_graph
 from tests.model.synthetic import draw_rows, get_trained_pair
 
 
@@ -30,6 +31,16 @@ def test_evaluate_scores_model_files_on_a_rows_file(tmp_path):
     )
     by_share = {item["escalation_share"]: item["savings"]["handoff"]["per_row"] for item in result["savings_by_share"]}
     assert by_share[0.01] < by_share[0.05] < by_share[0.4]
+
+
+def test_evaluate_counts_the_rows_on_which_a_model_fails(tmp_path):
+    text = "(float[N, 1] x) => (float[N, 2] handoff) <float[2] w = {1, -1}> { y = Sqrt(x) handoff = Mul(y, w) }"
+    (path,) = write_graph(tmp_path, text)
+    (tmp_path / "rows.csv").write_text("decision_type,label,x\n" + "handoff,0,4\nhandoff,0,-4\n" * 50)
+    arguments = ["evaluate", f"--rows={tmp_path / 'rows.csv'}", f"--tower={path}", f"--hub={path}"]
+    result = json.loads(CliRunner().invoke(create_app({}), [*arguments, "--json"]).stdout)
+    assert (result["failed_row_counts"]["cascade"], result["cascade"]["accuracy"]) == (50, 0.5)
+    assert "failed rows" in CliRunner().invoke(create_app({}), arguments).stdout
 
 
 @pytest.mark.cluster

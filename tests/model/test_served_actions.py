@@ -2,6 +2,7 @@
 
 import dataclasses
 import itertools
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ from msgspec import convert
 from msgspec.structs import replace
 
 from cellcascade.background.jobs import run_to_completion
+from cellcascade.cli.action_report import report_actions
 from cellcascade.config.learning import LearningSettings
 from cellcascade.errors import InputError
 from cellcascade.lab.bench.quality.fleet import LearningFleet
@@ -205,6 +207,12 @@ def test_undefined_head_affects_neither_the_answers_nor_the_training_of_the_othe
     with np.errstate(over="raise", invalid="raise"):
         update = run_to_completion(compute_update(pair.tower, train_graph, [select_rows(rows, slice(2))], 0.1))
     assert np.isfinite(update).all() and np.abs(update).max() > 0.01
+
+
+def test_publish_reports_the_calibration_rows_on_which_a_model_fails(tmp_path):
+    rows = LabelledRows(np.uint8([1, 1, 0, 0]), np.float32([[1, 0, 0], [1, 1, 1]] * 2), np.zeros(4, np.uint8))
+    fields, text = report_actions(import_graph(tmp_path, TWO_HEADS), mock.Mock(manifest=None), None, rows)
+    assert fields["failed_row_counts"] == {"tower handoff": 1, "hub handoff": 1} and "fails on 1 calibration" in text
 
 
 def test_shorter_head_ignores_nan_in_the_other():

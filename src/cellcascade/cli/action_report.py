@@ -1,5 +1,6 @@
 """What `publish` checks and says about the actions of the new generation."""
 
+from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
@@ -14,10 +15,11 @@ from cellcascade.link.rpc import CallError
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.schema import Schema
 from cellcascade.model.serving.gate import ConfidenceGate
-from cellcascade.model.spec import Gate, LabelledRows, Model, ModelPair
+from cellcascade.model.spec import DecisionType, Gate, LabelledRows, Model, ModelPair
 from cellcascade.model.training.action_costs import Actions, compare_costs, find_regression
 from cellcascade.model.training.evaluation import compute_model_probabilities
 from cellcascade.model.training.operating_point import suggest_weight_option
+from cellcascade.model.training.row_filter import mark_trainable_rows
 
 
 def check_tower_actions(pair: ModelPair, released: ReleasedGeneration, rows: LabelledRows) -> None:
@@ -69,6 +71,8 @@ def report_actions(
         lines.append(f"Changed actions on {changes.source} rows: {', '.join(counts)}")
     elif released.manifest:
         lines.append("Changed actions: not counted; that needs --calibration-rows that both generations can read")
+    failed_counts = {} if rows is None else _count_failed_rows(pair, rows)
+    lines += (f"The {part} model fails on {count:,} calibration rows" for part, count in failed_counts.items())
     for gate in pair.gates:
         for role in ("tower", "hub"):
             if values := gate.get_class_weights(role == "hub"):
@@ -77,4 +81,18 @@ def report_actions(
                 weights[part := f"{role} {gate.decision_type.label}"] = ratios
                 text = ", ".join(f"{name}: {ratio:g}" for name, ratio in ratios.items())
                 lines.append(f"Class weights of the {part} model, which learning keeps: {text}")
-    return {"action_changes": changes, "class_weights": weights}, "".join(f"{line}\n" for line in lines)
+    fields: dict[str, object] = {
+        "action_changes": changes,
+        "class_weights": weights,
+        "failed_row_counts": failed_counts,
+    }
+    return fields, "".join(f"{line}\n" for line in lines)
+
+
+def _count_failed_rows(pair: ModelPair, rows: LabelledRows) -> dict[str, int]:
+    """Calibration leaves those rows out, but requests like them will fail."""
+    return Counter(
+        f"{role} {DecisionType(decision_type).label}"
+        for role, model in (("tower", pair.tower), ("hub", pair.hub))
+        for decision_type in rows.decision_types[~mark_trainable_rows(model, rows, role == "hub")].tolist()
+    )

@@ -98,7 +98,8 @@ def evaluate_models(
         lines.append({"figure": "failed rows"} | {name: f"{count:,}" for name, count in failed_counts.items()})
     for label in qualities["tower"].recall:
         costs = {name: f"{item.cost[label].mean:.4f}" for name, item in qualities.items()}
-        lines.append({"figure": f"cost of {label}"} | costs)
+        is_weighted = any(gate.tower_class_weights for gate in pair.gates if gate.decision_type.label == label)
+        lines.append({"figure": f"cost of {label}" + ", times the class weights" * is_weighted} | costs)
         for index, class_name in enumerate(pair.schema.get_output(label).class_names):
             recalls = {name: format_share(item.recall[label][index], 1) for name, item in qualities.items()}
             lines.append({"figure": f"recall of {label} {class_name}"} | recalls)

@@ -88,7 +88,6 @@ def test_drift_refuses_no_faster_tower_whose_samples_have_no_end_time():
     assert list_refusals_of_lagging_uploads((0, 2, 2, 2), lag_count=2, has_end_times=False) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/screening-refuses-drift.md")
 def test_drift_refuses_no_faster_tower_whose_clock_is_periods_behind():
     assert list_refusals_of_lagging_uploads((0, 2, 2, 2), lag_count=2, has_end_times=True, clock_offset_s=-3) == []
 

@@ -29,6 +29,7 @@ class _Observation(NamedTuple):
     lineage: int
     summary: Floats
     arrival_s: float
+    arrival_unix_s: float
     end_unix_s: float
     """When the tower completed the sample. A later time than its arrival, or none, counts as its arrival."""
     first_outlier: "_Observation | None" = None
@@ -51,8 +52,9 @@ class TowerScreening:
     """A tower is faulty from its second consecutive outlier until its next usual sample.
 
     Drift makes outliers of the first towers to report it, so both outliers must also be outliers among the samples
-    that were completed and have arrived since the first. Those have at least as much drift as the first. A machine also
-    sees the copies from its peers, so each compares all towers of the hub. A restart only delays a refusal.
+    that were completed since the first arrived. Those have at least as much drift, whatever this tower's clock says.
+    A machine also sees the copies from its peers, so each compares all towers of the hub. A restart only delays a
+    refusal.
     """
 
     def __init__(self, conditions: dict[str, str]) -> None:
@@ -76,7 +78,9 @@ class TowerScreening:
         if previous is None or previous.delta_id != delta.id:
             content, summary = delta.content, summarize_sample(sample)
             end_unix_s = now_unix_s if sample.origin.end_unix_s is None else min(sample.origin.end_unix_s, now_unix_s)
-            new = _Observation(delta.id, content.base_generation, content.lineage, summary, now_s, end_unix_s)
+            new = _Observation(
+                delta.id, content.base_generation, content.lineage, summary, now_s, now_unix_s, end_unix_s
+            )
             self._add_observation(new, _select_first_outlier(previous, summary), period_s)
             self._update_condition()
         observation = self._observations[delta.id.tower_id]
@@ -101,7 +105,7 @@ class TowerScreening:
             later_summaries = [
                 item.summary
                 for item in items
-                if item is new or (item.arrival_s >= first.arrival_s and item.end_unix_s >= first.end_unix_s)
+                if item is new or (item.arrival_s >= first.arrival_s and item.end_unix_s >= first.arrival_unix_s)
             ]
             detector = OutlierDetector(later_summaries)
             if detector.explain_outlier(new.summary):

@@ -70,7 +70,7 @@ def _create_node(
     if fleet_file.fleet.get_role(node_id) != role:
         raise InputError(f"{options.fleet} has no {role} node with the ID {node_id!r}")
     watermark = (options.watermark_directory or options.run_directory) / node_id
-    volatile = None if role is Role.TOWER else options.run_directory / node_id
+    volatile = options.run_directory / node_id
     directories = NodeDirectories(options.data / node_id, watermark, options.credentials / node_id, volatile)
     credentials = load_credentials(options.credentials / node_id)
     credentials.check_holder(node_id)

@@ -73,6 +73,8 @@ class ActivationRecord(msgspec.Struct, frozen=True, array_like=True):
     standby_id: str = ""
     registered_epoch: int | None = 0
     """The core's `min_generation` when it last registered the move; None before an activation with `rehome_count`."""
+    is_from_earlier_boot: bool = False
+    """If set, `is_current` holds only unless the machine has booted from a snapshot that includes its watermark."""
 
     def to_activation(self) -> Activation:
         return Activation(self.generation, self.rehome_count, self.standby_id)

@@ -24,11 +24,13 @@ class NodeContext:
     archive: Disk | None = None
     """Audit archive. If set, a tower copies each sealed delta there, and a core each committed generation."""
     watermark: Disk = field(init=False, repr=False)
-    """A few small files that a restore of `disk` does not rewind. They may be lost, but are never old."""
+    """A few small files that a restore of `disk` does not rewind. They may be lost."""
     volatile: Disk = field(init=False, repr=False)
     """A few small files that outlive a restart of the process, but neither a reboot nor a restored machine image."""
     has_persistent_watermark: bool = False
     """Whether `watermark` outlives a reboot. If not, it outlives only a restart of the process."""
+    has_restorable_watermark: bool = False
+    """Whether a snapshot of the machine may include `watermark`. After a boot, it is then only a lower bound."""
     get_unix_time_s: Callable[[], float] = time.time
     """The wall clock, which may be wrong. The simulator replaces it."""
     settings_version: int = 0

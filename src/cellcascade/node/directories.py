@@ -6,6 +6,7 @@ import os
 import stat
 from pathlib import Path
 
+from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.deployment_marker import claim_directory
@@ -49,8 +50,6 @@ class NodeDirectories:
             raise InputError(f"another process is already running with the data directory {self.disk.root}")
         self.disk.delete_temporary_files()
         self._claim_directories(context, deployment_id, SpareFileDisk)
-        if self._volatile:
-            context.volatile = open_watermark_directory(self._volatile)
 
     def have_credentials_changed(self) -> bool:
         return self._list_credential_versions() != self._credential_versions
@@ -67,6 +66,17 @@ class NodeDirectories:
         context.watermark = watermark = open_watermark_directory(self._watermark, watermark_type)
         for directory in (self.disk, watermark):
             claim_directory(directory, deployment_id)
+        is_tower = context.fleet.get_role(context.node_id) is Role.TOWER
+        context.has_restorable_watermark = context.has_persistent_watermark and (
+            not is_tower or self._is_watermark_in_image()
+        )
+        if self._volatile and (context.has_restorable_watermark or not is_tower):
+            context.volatile = open_watermark_directory(self._volatile, watermark_type)
+
+    def _is_watermark_in_image(self) -> bool:
+        """A tower's watermark on a file system of its own is the documented way to keep it out of every image."""
+        imaged_paths = Path("/"), self.disk.root, self._credentials
+        return self._watermark.stat().st_dev in {path.stat().st_dev for path in imaged_paths}
 
     def _list_credential_versions(self) -> dict[str, tuple[int, int]]:
         with contextlib.suppress(OSError), os.scandir(self._credentials) as entries:

@@ -31,11 +31,14 @@ def test_records_of_the_former_hub_do_not_bound_a_restored_tower(is_move_reverte
     run_on_cluster(check_restore)
 
 
-def test_restored_tower_serves_no_older_generation_than_it_did_at_its_new_hub():
-    """The three machines act as the new hub, and then return to the files that they had as the former one.
+COPIED_MOVE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="after a move by a copied file, the former hub sees only a power loss"
+)
 
-    They keep the settings with the move. Without those and the core, they would see just what a power loss shows.
-    """
+
+@pytest.mark.parametrize("is_move_pushed", [True, pytest.param(False, marks=COPIED_MOVE)])
+def test_restored_tower_serves_no_older_generation_than_it_did_at_its_new_hub(is_move_pushed):
+    """The three machines act as the new hub, and then return to the files that they had as the former one."""
 
     async def check_restore(cluster):
         await asyncio.sleep(5)
@@ -51,7 +54,7 @@ def test_restored_tower_serves_no_older_generation_than_it_did_at_its_new_hub():
             cluster.nodes[node_id].lose_power()
         cluster.network.log_sink = lambda event: None  # Its check of the activations would end the tower.
         for node_id, (files, watermark_files) in images.items():
-            if node_id == "tower-0":
+            if node_id == "tower-0" or not is_move_pushed:
                 cluster.update_towers([node_id], towers)
             cluster.nodes[node_id].watermark.restore_files(watermark_files)
             cluster.restart_node(node_id, files, keep_watermark=node_id in MACHINE_IDS)

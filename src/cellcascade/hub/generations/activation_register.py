@@ -24,6 +24,7 @@ from cellcascade.hub.generations.registry_client import RegistryClient
 from cellcascade.hub.generations.state import PEER_COUNT, HubGenerationState
 from cellcascade.hub.topology import check_hub_member, check_tower_or_guest, list_peer_ids
 from cellcascade.link.rpc import CallError, Peer, RetryLaterError, Router, Transport
+from cellcascade.node.boot_marker import may_have_restored_watermark, write_boot_marker
 from cellcascade.node.context import NodeContext
 from cellcascade.node.intervals import sleep_interval
 from cellcascade.storage.record_file import read_dispensable_record, write_record
@@ -44,8 +45,12 @@ class ActivationRegister:
         self._unverified: dict[str, tuple[int, float]] = {}
         """By tower ID, a recorded generation above the head, and the time at which this machine noticed it."""
         self._transport = transport
-        self._records = read_dispensable_record(context.watermark, REGISTER_FILE, Records) or {}
-        self._durable_records = dict(self._records)
+        self._durable_records = read_dispensable_record(context.watermark, REGISTER_FILE, Records) or {}
+        self._is_marker_due = may_have_restored_watermark(context)
+        self._records = {
+            tower_id: replace(record, is_from_earlier_boot=True) if self._is_marker_due else record
+            for tower_id, record in self._durable_records.items()
+        }
         self._writer = Coalescer[None, bool](self._save_records)
         self._forwarders = [Coalescer(partial(self._forward_activations, index)) for index in range(PEER_COUNT)]
         router.add_handler(RECORD_ACTIVATION, self._handle_activation)
@@ -130,6 +135,7 @@ class ActivationRegister:
             is_current=is_from_tower or previous.is_current,
             standby_id=activation.standby_id if is_from_tower else previous.standby_id,
             registered_epoch=previous.registered_epoch if epoch is None else max(epoch, previous.registered_epoch or 0),
+            is_from_earlier_boot=previous.is_from_earlier_boot and not is_from_tower,
         )
 
     def _is_move_unregistered(self, activation: Activation, epoch: int | None) -> bool:
@@ -232,4 +238,7 @@ class ActivationRegister:
                 return False
             self._context.set_condition("activation_write_failed", None)
             self._durable_records = records
+        if self._is_marker_due:
+            self._is_marker_due = False
+            await write_boot_marker(self._context)
         return True

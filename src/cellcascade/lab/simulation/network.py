@@ -73,6 +73,8 @@ class VirtualNode(Transport):
         self.volatile = VirtualDisk()
         share = network.persistent_watermark_share
         self.has_persistent_watermark = share > 0 and network.loop.random.random() < share
+        self.is_watermark_in_image = False
+        """Whether a tower's persistent watermark shares a file system with its data."""
         self.archive = VirtualDisk()
         self.pinned_fleet: Fleet | None = None
         """An earlier fleet file, which the node keeps across restarts while no push reaches it."""
@@ -176,6 +178,8 @@ class VirtualNode(Transport):
         self.context = NodeContext(node_id, self._select_fleet(), self.disk, log, random, archive)
         self.context.watermark, self.context.has_persistent_watermark = self.watermark, self.has_persistent_watermark
         self.context.volatile = self.volatile
+        is_in_image = self.is_watermark_in_image or self.identity.role is not Role.TOWER
+        self.context.has_restorable_watermark = self.has_persistent_watermark and is_in_image
         self.context.get_unix_time_s = self.get_unix_time_s
         self.router = Router()
         self.process = loop.create_process()

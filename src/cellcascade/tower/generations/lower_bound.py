@@ -45,9 +45,14 @@ class LowerBoundSearch:
         return self._get_record(home_ids, len(home_ids) if self._needs_all_records else ACTIVATION_QUORUM)
 
     def _get_record(self, machine_ids: Collection[str], quorum: int) -> int | None:
-        """Any number of records that are not current proves nothing, because all disks may be copies of one time."""
+        """Any number of records that are not current proves nothing, because all disks may be copies of one time.
+
+        One record from an earlier boot may be a snapshot's. The other copy of each activation is then in the records of
+        the remaining machines, so such records count only if all machines have one.
+        """
         records = [status.activation for status in self._list_statuses(machine_ids) if status.activation]
-        if sum(record.is_current for record in records) < quorum:
+        is_complete = len(records) == len(machine_ids)
+        if sum(item.is_current and (is_complete or not item.is_from_earlier_boot) for item in records) < quorum:
             return None
         return max(record.generation for record in records)
 

@@ -26,6 +26,7 @@ from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Transport, UnreachableError
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.spec import Model
+from cellcascade.node.boot_marker import may_have_restored_watermark, write_boot_marker
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import BlobRef
@@ -147,7 +148,8 @@ class TowerGenerationSync:
     async def _read_stored_activations(self) -> None:
         self._watermark_number = self._watermark_number or await self._read_activation(self._context.watermark)
         on_disk = await self._read_activation(self._context.disk)
-        if self._recorder.has_outdated_settings():  # Hubs must confirm them, as for a tower without a watermark.
+        if self._recorder.has_outdated_settings() or may_have_restored_watermark(self._context):
+            # Hubs must confirm the settings or the generation, as for a tower without a watermark.
             self._state.handle_stored_activations(0, max(self._watermark_number, on_disk))
         else:
             self._state.handle_stored_activations(self._watermark_number, on_disk)
@@ -189,6 +191,7 @@ class TowerGenerationSync:
             self._context.set_condition("awaiting_generation", self._state.explain_wait())
             await self._try_download(MIN_RESUME_DELAY_S)
         self._context.set_condition("awaiting_generation", None)
+        await write_boot_marker(self._context)
 
     async def _try_activation(self) -> bool:
         """Return whether a generation was activated. After a failure, a later one may still be loadable."""

@@ -66,7 +66,7 @@ def draw_handoff_rows(row_count, seed):
 
 def import_overconfident_pair(directory):
     """Its mean probability is right. Only its adapter learns, as with trees."""
-    text = """(float[N, 4] x) => (float[N, 1] handoff) <float[4] w = {1.5, 1.5, 1.2, -1.2}, float b = {-4.2},
+    text = """(float[N, 4] x) => (float[N, 1] handoff) <float[4] w = {1.25, 1.25, 0.75, -0.75}, float b = {-3.5},
         int64[1] one = {1}> { terms = Mul(x, w) total = ReduceSum(terms, one) handoff = Add(total, b) }"""
     return import_graph(directory, text, COSTS)
 
@@ -84,7 +84,7 @@ def test_calibration_of_an_overconfident_model_finds_no_weights_and_raises_no_co
 def test_learning_finds_no_weights_in_an_overconfident_model_and_raises_no_cost(tmp_path):
     fleet, seeds = LearningFleet(pair := import_overconfident_pair(tmp_path)), itertools.count(1)
     for _ in range(4):
-        learned = fleet.run_period([draw_handoff_rows(256, next(seeds)) for _ in range(24)])
+        learned = fleet.run_period([draw_handoff_rows(128, next(seeds)) for _ in range(64)])
     rows = draw_handoff_rows(20000, seed=0)
     assert learned.gates[0].tower_class_weights == () and measure_cost(learned, rows) < 1.02 * measure_cost(pair, rows)
 

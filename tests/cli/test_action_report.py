@@ -22,7 +22,7 @@ def test_publish_refuses_inverted_costs_and_reports_class_weights_and_changed_ac
             return fleet.run_command("publish", "--skip-canary", "--tower", model, "--hub", model, *options)
 
         fleet.initialize(["core"], {"h": ["t"]}, {})
-        fleet.start_nodes("core", "hub")
+        fleet.start_nodes("core", "hub", "tower")
         result = publish(plain, "--calibration-rows=../rows.csv")
         assert (result["action_changes"], result["class_weights"]) == (None, {})
         with pytest.raises(RuntimeError, match="wrong action cheaper"):

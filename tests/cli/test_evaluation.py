@@ -59,6 +59,6 @@ def test_files_are_scored_with_the_names_and_costs_that_they_have_once_published
         expected = fleet.run_command(*evaluate, *files, "--schema=../schema.toml")
         assert expected["tower"]["recall"]["handoff"][1] > 0.9
         fleet.initialize(["core"], {"h": ["t"]}, {})
-        fleet.start_nodes("core", "hub")
+        fleet.start_nodes("core", "hub", "tower")
         fleet.run_command("publish", *files, "--schema=../schema.toml")
         assert fleet.run_command(*evaluate) == fleet.run_command(*evaluate, *files) == expected

@@ -14,7 +14,7 @@ COSTS = [[0, 1], [5, 0]]
 
 def start_core_and_hub(fleet):
     fleet.initialize(["core"], {"h": ["t"]}, {})
-    fleet.start_nodes("core", "hub")
+    fleet.start_nodes("core", "hub", "tower")
 
 
 def test_teams_publish_separately_and_no_export_undoes_an_import(tmp_path):

@@ -29,6 +29,7 @@ from cellcascade.generation.recovery_messages import (
     Confirmation,
     ConfirmationProgress,
     Exclusion,
+    FirstImport,
 )
 from cellcascade.generation.schema_fetch import read_schema
 from cellcascade.generation.transfer import BlobUnavailableError, PeerSource, download_blob
@@ -199,8 +200,8 @@ class CoreClient:
     async def confirm_removal(self, hub_ids: list[str]) -> None:
         await self.call_leader(CONFIRM_REMOVAL, Exclusion(hub_ids), MAX_HOLD_S + CALL_TIMEOUT_S)
 
-    async def skip_lost_numbers(self) -> None:
-        await self.call_leader(SKIP_LOST_NUMBERS, Empty())
+    async def skip_lost_numbers(self, *, is_unpublished: bool = False) -> None:
+        await self.call_leader(SKIP_LOST_NUMBERS, FirstImport(is_unpublished))
 
     async def look_up_delta(self, delta_id: DeltaId) -> messages.DeltaReport:
         return await self.call_leader(messages.LOOK_UP_DELTA, delta_id)

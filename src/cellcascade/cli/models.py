@@ -233,8 +233,8 @@ def publish_models(
             progress.update(task, description=description, completed=received_bytes, total=size_bytes or 1)
 
         marker = fleet.with_name(UNPUBLISHED_FILE)
-        if not (marker.exists() or released.manifest):
-            call_core(fleet, credentials, lambda client: client.skip_lost_numbers())
+        if not released.manifest:
+            call_core(fleet, credentials, lambda client: client.skip_lost_numbers(is_unpublished=marker.exists()))
 
         def record_commit(number: int) -> None:
             with contextlib.suppress(OSError):  # It is gone, or the directory is read-only.

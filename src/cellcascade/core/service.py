@@ -71,7 +71,7 @@ class CoreService:
             client.advise_hub_upgrade = gate.advise_hub_upgrade
             writer = QuorumWriter(context, site_router, replica, leadership, client, keyring)
             coordinator = RecoveryCoordinator(
-                context, transport, site_router, replica, leadership, client, writer, keyring
+                context, transport, site_router, replica, leadership, client, writer, self.fleet_status, keyring
             )
             self.operator_gate.on_call = coordinator.record_call
             inventory = InventoryService(context, transport, site_router, replica, leadership, intake, keyring)

@@ -31,6 +31,11 @@ class ConfirmationProgress(msgspec.Struct, frozen=True):
     """With `is_stored`, the new number of an import whose trial a recovery has started again."""
 
 
+class FirstImport(msgspec.Struct, frozen=True):
+    is_unpublished: bool = False
+    """Whether the deployment directory knows of no earlier import. It may be an old copy."""
+
+
 class RecoveryStatus(msgspec.Struct, frozen=True):
     is_recovering: bool
     awaited_hub_ids: list[str]
@@ -75,9 +80,9 @@ CONFIRM_REMOVAL = Method("operator.confirm_removal.v1", Exclusion, Empty, _OPERA
 """Returns once a write quorum of the other hubs stores the release and its generations."""
 EXCLUDE_HUBS = Method("operator.exclude.v1", Exclusion, RecoveryStatus, _OPERATOR)
 SKIP_LOST_NUMBERS = Method(
-    "operator.skip_lost_numbers.v1", Empty, Empty, _OPERATOR, operator_role=OperatorRole.PUBLISHER
+    "operator.skip_lost_numbers.v1", FirstImport, Empty, _OPERATOR, operator_role=OperatorRole.PUBLISHER
 )
-"""States that the fleet has had generations. A core without any first moves to a random epoch."""
+"""A core without generations moves to a random epoch, unless the directory and every tower show a new fleet."""
 READ_BACKUP_INDEX = Method("operator.backup.v1", Empty, BackupIndex, _OPERATOR)
 RESTORE_BACKUP = Method("operator.restore.v1", BackupIndex, RestoreProgress, _OPERATOR)
 READ_SIGNED_MANIFEST = Method("operator.archived_signed_manifest.v1", int, Signed, _OPERATOR)

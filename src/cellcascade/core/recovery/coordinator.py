@@ -6,6 +6,7 @@ import math
 from enum import Enum
 
 from cellcascade.core.audit import log_command
+from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.quorum.client import QuorumClient
 from cellcascade.core.quorum.writer import QuorumWriter
@@ -32,6 +33,7 @@ from cellcascade.generation.recovery_messages import (
     EXCLUDE_HUBS,
     SKIP_LOST_NUMBERS,
     Exclusion,
+    FirstImport,
     RecoveryStatus,
 )
 from cellcascade.generation.waiting import SYNC_ERRORS
@@ -71,6 +73,7 @@ class RecoveryCoordinator:
         leadership: Leadership,
         client: QuorumClient,
         writer: QuorumWriter,
+        fleet_status: FleetStatus,
         keyring: Keyring,
     ) -> None:
         self._context = context
@@ -79,6 +82,7 @@ class RecoveryCoordinator:
         self._leadership = leadership
         self._client = client
         self._writer = writer
+        self._fleet_status = fleet_status
         self._keyring = keyring
         self._attempt = Attempt(-1, Promise())
         self._last_error = ""
@@ -88,7 +92,7 @@ class RecoveryCoordinator:
         """A number of a backup, above which the core must continue."""
         self._backup_sequence = 0
         self._has_newer_hub = False
-        self._quorum_since_s = self._first_command_s = math.inf
+        self._quorum_since_s = self._first_command_s = self._first_import_s = math.inf
         self._replaced_epoch = 0
         """The last epoch of this core from which another core has recovered."""
         leadership.suspension = "the site has just started"
@@ -307,12 +311,23 @@ class RecoveryCoordinator:
         """Once an operator waits, a new fleet waits for its last machines only for NEW_FLEET_GRACE_S."""
         self._first_command_s = min(self._first_command_s, asyncio.get_running_loop().time())
 
-    async def _skip_lost_numbers(self, peer: Peer, request: Empty) -> Empty:
+    async def _skip_lost_numbers(self, peer: Peer, request: FirstImport) -> Empty:
         state, number = self._replica.snapshot.state, epochs.UNSEEN_BLOCK_COUNT * epochs.BLOCK_SIZE
         if not state.release.head and state.min_generation <= number:
+            if request.is_unpublished and not self._required_number and self._are_all_towers_new():
+                return Empty()
             self._required_number = max(self._required_number, number)
             raise RetryLaterError("the core needs a recovery quorum of hubs to skip the numbers that towers may have")
         return Empty()
+
+    def _are_all_towers_new(self) -> bool:
+        """Return whether every tower has reported that it has no generation. Raise RetryLaterError for a while."""
+        nodes, now_s = self._fleet_status.get_known_nodes(), asyncio.get_running_loop().time()
+        towers = self._context.fleet.towers_by_id
+        self._first_import_s = min(self._first_import_s, now_s)
+        if (absent_ids := towers.keys() - nodes.keys()) and now_s < self._first_import_s + NEW_FLEET_GRACE_S:
+            raise RetryLaterError(f"waiting for {len(absent_ids)} towers to report that they have no generation")
+        return not absent_ids and not any(nodes[key].newest.generation for key in towers)
 
     async def _exclude_hubs(self, peer: Peer, exclusion: Exclusion) -> RecoveryStatus:
         self._leadership.check_leader()

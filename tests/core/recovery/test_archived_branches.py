@@ -7,9 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from cellcascade.admin.backup import list_missing_content, restore_backup, write_backup
+from cellcascade.core.store.ledger import Ledger
 from cellcascade.generation.signing import compute_manifest_hash, sign_record
 from cellcascade.lab.simulation.daemons import KEYRING, run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
+from cellcascade.storage.blob_store import BlobStore
 from tests.core.recovery.support import (
     TOPOLOGIES,
     count_folds,
@@ -20,7 +22,7 @@ from tests.core.recovery.support import (
     restore_disks,
     upload_delta,
 )
-from tests.core.support import MACHINE_IDS, build_delta, build_pair, wait_until
+from tests.core.support import MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
 
@@ -174,21 +176,18 @@ async def list_missing_after_restart(core):
     return list_missing_content(await write_backup(core.client, VirtualDisk()))
 
 
-@run_on_core(run_simulated_hub, core_ids=("east",), retained_generations=2)
+@run_on_core(run_simulated_hub, core_ids=("east",), is_published=False)
 async def test_recovery_reads_the_unmarked_tips_of_release_0_4_3(core):
-    """Its manifests state no height. The hub has lost the fold, as it does once a tip leaves the core."""
-    await asyncio.sleep(5)
-    await upload_delta(core, delta := build_delta(0))
-    manifest = core.get_snapshot().manifests[await find_generation(core, delta)]
-    archive, old = VirtualDisk(), replace(manifest, height=0, weights_parent=0, replaces=0, number=1)
-    archive.write_file(f"blobs/{old.ledger.sha256}", core.read_blob(old.ledger))
-    signed = sign_record(old, KEYRING)
-    archive.write_file(f"manifests/1.{compute_manifest_hash(signed)}", msgspec.msgpack.encode(signed))
-    core.nodes["east"].archive = archive
-    destroy_machines(core, MACHINE_IDS)
-    restore_disks(core)
-
-    await asyncio.sleep(10)
+    """Its manifests state no height, and precede all later ones."""
     await core.client.skip_lost_numbers()
+    await core.client.publish_models(build_pair())
+    ledger = Ledger().add_generation(50, build_batch(delta := build_delta(0)).entries, {}, [])
+    archive = core.nodes["east"].archive
+    ledger_ref = BlobStore(archive).write_blob(msgspec.msgpack.encode(ledger))
+    fold = replace(core.get_snapshot().head, number=50, kind="learned", height=0, ledger=ledger_ref)
+    signed = sign_record(fold, KEYRING)
+    archive.write_file(f"manifests/50.{compute_manifest_hash(signed)}", msgspec.msgpack.encode(signed))
+
+    restore_disks(core)
 
     await wait_until(lambda: delta.id in core.get_snapshot().ledger)

@@ -98,7 +98,7 @@ async def test_backup_of_a_lost_fleet_does_not_undo_the_pause_of_the_rebuilt_one
     assert core.get_snapshot().state.paused
 
 
-@pytest.mark.parametrize("is_ended", [False])
+@pytest.mark.parametrize("is_ended", [False, True])
 @run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
 async def test_shadow_run_and_the_rollback_of_an_excluded_hub_both_apply(core, is_ended):
     await core.client.publish_models(build_pair(1), True, True)

@@ -12,11 +12,10 @@ from cellcascade.core.recovery.continuation import (
     find_interrupted_import,
     list_served_generations,
 )
+from cellcascade.core.recovery.field_rules import RELEASE_RULES, STATE_RULES, Rule, select_fields
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.recovery.merge import (
-    COMMAND_FIELDS,
     MAX_SKIPPED_RANGE_COUNT,
-    UNITED_FIELDS,
     complete_release,
     expand_release,
     merge_shadow_runs,
@@ -163,27 +162,19 @@ class HubRecovery:
         once_released = [*state.released_generations, *(item.released for item in self._survey.releases.values())]
         once_released += (answer.served_generation for answer in self._survey.answers.values())
         released = await self._fetch_released(newest, once_released)
-        release = state.release
+        release = Release(
+            head=released,
+            released=released,
+            pending_folds=tuple(number for number in state.release.pending_folds if number in kept),
+            **select_fields(state.release, RELEASE_RULES, Rule.COMMAND, Rule.UNITED, Rule.EPOCH),
+            **select_fields(state, RELEASE_RULES, Rule.COPIED),  # Without a generation, no later step copies them.
+            **select_fields(newest, RELEASE_RULES, Rule.FORMAT),
+        )
         state = replace(
             state,
-            release=Release(
-                sequence=release.sequence,
-                head=released,
-                released=released,
-                fleet_format=newest.fleet_format,
-                pending_folds=tuple(number for number in release.pending_folds if number in kept),
-                stored_lineages=newest.stored_lineages,
-                paused=state.paused,  # Without a generation, no later step copies these two.
-                validation_rows=state.validation_rows,
-                **{name: getattr(release, name) for name in (*COMMAND_FIELDS, *UNITED_FIELDS, "hub_sets", "read_back")},
-            ),
-            retained=(),
-            recovered=(),
+            release=replace(release, requests=()),
             recovered_release=replace(newest, released=released, rollout=None),
-            lineage_heads={},
-            inexact_tips=(),
-            covered_archived_tips=(),
-            ledger=None,
+            **select_fields(CoreState(), STATE_RULES, Rule.ADOPTED),
         )
         base = Snapshot(stale.record, state, None, {}, {}, Ledger()).add_manifests(
             self._chain.signed_manifests.values()

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cellcascade.core.policy.state import RELEASED_SUSPECT_COUNT, CoreState
 from cellcascade.core.policy.verdicts import extend_suspects
+from cellcascade.core.recovery.field_rules import RELEASE_RULES, STATE_RULES, Rule, select_fields
 from cellcascade.generation import commands
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.history import ReleaseRecord, Verdict
@@ -20,16 +21,7 @@ RETURNED_CAUSE = "returned by a hub or a backup"
 """Marks a record that the core has made up for a generation whose own record is lost."""
 MAX_ARCHIVED_TIP_COUNT = 32
 MAX_SKIPPED_RANGE_COUNT = 4
-COMMAND_FIELDS = (
-    "pinned",
-    "recovery",
-    "revocations_version",
-    "moves_version",
-    "has_archived_tips",
-    "validation_schema",
-    "command_times_ms",
-)
-UNITED_FIELDS = {"archived_tips": MAX_ARCHIVED_TIP_COUNT, "skipped_ranges": MAX_SKIPPED_RANGE_COUNT}
+MAX_UNITED_COUNTS = {"archived_tips": MAX_ARCHIVED_TIP_COUNT, "skipped_ranges": MAX_SKIPPED_RANGE_COUNT}
 """A merge keeps this many of the last entries of all releases."""
 _SHADOW_SUBJECTS = (commands.SHADOW, commands.MODELS)
 """A command on either can end a shadow run."""
@@ -72,15 +64,14 @@ def merge_states(own: CoreState, others: Sequence[CoreState], newest: CoreState,
         failed |= state.failed_ancestors
         unknown = _list_unknown_validations(state.unvalidated_imports, newest, graph.manifests)
         inactive |= {*state.inactive_validations, *unknown}.difference(newest.released_generations)
-    fields = {name: getattr(release, name) for name in COMMAND_FIELDS}
-    for name, count in UNITED_FIELDS.items():
+    fields = select_fields(release, RELEASE_RULES, Rule.COMMAND)
+    for name, count in MAX_UNITED_COUNTS.items():
         items = {item for state in (own, *others) for item in getattr(state.release, name)}
         fields[name] = tuple(sorted(items)[-count:])
     return replace(
         own,
         release=replace(own.release, **fields),
-        paused=release.paused,
-        validation_rows=release.validation_rows,
+        **select_fields(release, STATE_RULES, Rule.COMMAND),
         history=_merge_records(earlier, newest, graph),
         failed_ancestors=failed | newest.failed_ancestors,
         suspect_ancestors=extend_suspects(suspects | newest.suspect_ancestors, graph.manifests),

@@ -42,12 +42,10 @@ class RequestIndex:
 
     def find_rows(self, request_ids: RequestIds) -> Iterator[tuple[int, int, int]]:
         """Yield the index in `request_ids`, the block's key and the row index of at most two matches per run and ID."""
-        order = request_ids.argsort()  # Consecutive searches then read the same cache lines.
-        sorted_ids = request_ids[order]
         for run in self._runs:
-            starts = run.request_ids.searchsorted(sorted_ids)
-            for rank in (run.request_ids.take(starts, mode="clip") == sorted_ids).nonzero()[0].tolist():
-                start = starts.item(rank)
-                yield order.item(rank), *divmod(run.locations.item(start), 1 << 32)
-                if start + 1 < len(run.request_ids) and run.request_ids.item(start + 1) == sorted_ids.item(rank):
-                    yield order.item(rank), *divmod(run.locations.item(start + 1), 1 << 32)
+            starts = run.request_ids.searchsorted(request_ids)
+            for index in (run.request_ids.take(starts, mode="clip") == request_ids).nonzero()[0].tolist():
+                start = starts.item(index)
+                yield index, *divmod(run.locations.item(start), 1 << 32)
+                if start + 1 < len(run.request_ids) and run.request_ids.item(start + 1) == request_ids.item(index):
+                    yield index, *divmod(run.locations.item(start + 1), 1 << 32)

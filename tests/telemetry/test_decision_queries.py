@@ -6,13 +6,17 @@ from random import Random
 
 import msgspec
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from cellcascade.admin.decision_records import fetch_answer
 from cellcascade.config.fleet import Role
 from cellcascade.core.decision_queries import MAX_QUERY_COUNT, DecisionQueries
 from cellcascade.core.fleet_status import FleetStatus
+from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.hub.query_relay import add_answer_handler
 from cellcascade.lab.simulation.loop import VirtualLoop
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Empty, Peer, RejectedError, Router, UnreachableError
 from cellcascade.link.upload import UploadChunk
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -26,11 +30,13 @@ from cellcascade.telemetry.decision_messages import (
     PendingQueries,
 )
 from cellcascade.telemetry.messages import REPORT_HUB, HubReport
+from cellcascade.telemetry.query_signature import MAX_SEARCH_COUNT, QueryVerifier, sign_query
 from cellcascade.telemetry.reporting import HubTelemetry, TowerTelemetry
 from cellcascade.tower.log.responder import QueryResponder
 from tests.telemetry.support import DirectTransport, build_fleet, build_report, create_context, run_components
 
 QUERY = DecisionQuery(1, "tower-0-0")
+KEYRING = Keyring.from_signing_key(Ed25519PrivateKey.generate())
 
 
 class SlowTransport(DirectTransport):
@@ -50,14 +56,16 @@ class QueryFleet:
         self.hub_routers, self.tower_routers = dict(self.routers), dict(self.routers)
         for site_id in self.fleet.site_ids:
             context = create_context(self.fleet, site_id, self.events.append)
-            DecisionQueries(context, self.routers[site_id], FleetStatus(context, self.routers[site_id]))
+            DecisionQueries(context, self.routers[site_id], FleetStatus(context, self.routers[site_id]), KEYRING)
         for machine_id in self.fleet.machines_by_id:
             transport, router = SlowTransport(Peer(machine_id, Role.HUB), self.hub_routers), self.routers[machine_id]
             self.components.append(HubTelemetry(create_context(self.fleet, machine_id), transport, router))
             add_answer_handler(transport, router, self.components[-1])
         self.tower = create_context(self.fleet, "tower-0-0")
         transport = SlowTransport(Peer("tower-0-0", Role.TOWER), self.tower_routers)
-        telemetry, responder = TowerTelemetry(self.tower, transport), QueryResponder(self.tower, transport, None)
+        telemetry = TowerTelemetry(self.tower, transport)
+        verifier = QueryVerifier("tower-0-0", KEYRING, telemetry.get_boot_id, lambda: FLEET_FORMAT)
+        responder = QueryResponder(self.tower, transport, None, verifier.admit_search)
         telemetry.on_queries, responder._build_answer = responder.set_queries, self._build_answer
         self.components += [telemetry, responder]
 
@@ -188,3 +196,26 @@ async def test_query_continues_after_the_sites_have_been_unreachable(fleet):
     fleet.routers.clear()
     with pytest.raises(UnreachableError):
         await asyncio.wait_for(fleet.fetch_answer(), 31)
+
+
+@run_in_virtual_time
+async def test_tower_does_not_search_for_a_query_that_a_hub_machine_has_made_up(fleet):
+    for component in fleet.components[:-2]:
+        component.queries_by_site["forged"] = [QUERY]
+    await asyncio.sleep(20)
+    assert not fleet.answers
+
+
+def test_signature_covers_each_field_the_process_and_a_limited_number_of_searches():
+    def admit_search(query, tower_id="tower-0-0", keyring=KEYRING, boot_id=7, fleet_format=FLEET_FORMAT):
+        return QueryVerifier(tower_id, keyring, lambda: boot_id, lambda: fleet_format).admit_search(query)
+
+    signed = sign_query(QUERY, 7, KEYRING)
+    retired = Keyring([replace(KEYRING.verify_keys[0], last_generation=5, last_sequence=5)])
+    assert not any(admit_search(replace(signed, **{name: 2})) for name in set(QUERY.__struct_fields__) - {"signature"})
+    assert not any(
+        admit_search(signed, **item) for item in ({"tower_id": "other"}, {"boot_id": 8}, {"keyring": retired})
+    )
+    assert [admit_search(QUERY, fleet_format=item) for item in (None, 2, 3)] == [False, True, False]
+    verifier = QueryVerifier("tower-0-0", KEYRING, lambda: 7, lambda: FLEET_FORMAT)
+    assert [verifier.admit_search(signed) for _ in range(MAX_SEARCH_COUNT + 1)] == [True] * MAX_SEARCH_COUNT + [False]

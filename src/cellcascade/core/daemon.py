@@ -83,6 +83,6 @@ async def run_core(
         if context.fleet.cores_by_id[context.node_id].witness:
             components.append(HttpEndpoints(context))
         else:
-            DecisionQueries(context, router, service.fleet_status)
+            DecisionQueries(context, router, service.fleet_status, credentials.keyring)
             components.append(Dashboard(context, service.fleet_status, service.get_status))
         await run_components(context, service, *components)

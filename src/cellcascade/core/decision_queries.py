@@ -9,6 +9,7 @@ from cellcascade.core.audit import log_command
 from cellcascade.core.fleet_status import DISCONNECT_INTERVAL_COUNT, FleetStatus
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import QUORUM_FLEET_FORMAT
+from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Peer, RetryLaterError, Router
 from cellcascade.link.upload import UploadProgress
 from cellcascade.node.context import NodeContext
@@ -23,6 +24,7 @@ from cellcascade.telemetry.decision_messages import (
     DecisionQuery,
 )
 from cellcascade.telemetry.messages import HubReport
+from cellcascade.telemetry.query_signature import sign_query
 
 MAX_QUERY_COUNT = 16
 HOLD_S = 1.0
@@ -46,7 +48,8 @@ class _OpenQuery:
 
 
 class DecisionQueries:
-    def __init__(self, context: NodeContext, router: Router, fleet_status: FleetStatus) -> None:
+    def __init__(self, context: NodeContext, router: Router, fleet_status: FleetStatus, keyring: Keyring) -> None:
+        self._keyring = keyring
         self._context = context
         self._fleet_status = fleet_status
         self._queries: dict[int, _OpenQuery] = {}
@@ -65,7 +68,7 @@ class DecisionQueries:
             if sum(not item.is_finished() for item in self._queries.values()) >= MAX_QUERY_COUNT:
                 raise RetryLaterError(f"{MAX_QUERY_COUNT} decision queries are running; try again later")
             entry = self._queries[query.id] = _OpenQuery(query, peer.node_id, now_s, now_s)
-            fields = msgspec.structs.asdict(query)
+            fields = {name: value for name, value in msgspec.structs.asdict(query).items() if name != "signature"}
             log_command(self._context.log, peer.node_id, "decisions", "started", **fields)
         if (entry.query, entry.operator_id) != (query, peer.node_id):
             raise InputError(f"another query has the ID {query.id}")
@@ -96,7 +99,8 @@ class DecisionQueries:
         for entry in self._queries.values():
             if entry.is_finished() or not self._is_tower_of_machine(tower_id := entry.query.tower_id, machine_id):
                 continue
-            queries.append(entry.query)
+            if reports := self._fleet_status.get_known_nodes().get(tower_id):
+                queries.append(sign_query(entry.query, reports.boot_id, self._keyring))
             if tower_id in report.towers:  # An old machine removes the tower's format, so the machine is checked first.
                 for node_id, item in ((machine_id, report.machine), (tower_id, report.towers[tower_id])):
                     if item.fleet_format < QUORUM_FLEET_FORMAT and not entry.error:

@@ -44,6 +44,8 @@ class DecisionQuery(msgspec.Struct, frozen=True, array_like=True):
     includes_inputs: bool = False
     skip_count: Annotated[int, msgspec.Meta(ge=0)] = 0
     """The first matches at `since_ms` to leave out, in the log's order, because earlier answers had them."""
+    signature: Annotated[bytes, msgspec.Meta(max_length=64)] = b""
+    """Set by the core site (`query_signature.py`)."""
 
 
 class PendingQueries(msgspec.Struct, frozen=True, omit_defaults=True):

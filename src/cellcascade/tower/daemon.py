@@ -25,6 +25,7 @@ from cellcascade.telemetry.certificate_monitor import CertificateMonitor
 from cellcascade.telemetry.endpoints import HttpEndpoints, HttpListenerState
 from cellcascade.telemetry.escalations import EscalationAccount
 from cellcascade.telemetry.http_connection import HttpConnectionState
+from cellcascade.telemetry.query_signature import QueryVerifier
 from cellcascade.telemetry.reporting import TowerTelemetry
 from cellcascade.tower.api.connection_state import LateFrames, NativeConnectionState, NativeListenerState
 from cellcascade.tower.api.inference_api import InferenceApi
@@ -100,7 +101,8 @@ class Tower:
         service.replay.on_earlier_model = trainer.scorer.set_baseline
         trainer.list_requests = service.replay.recent_rows.list_features
         self._decision_log = decision_log = DecisionLog(context, service.history)
-        responder = QueryResponder(context, link, decision_log)
+        verifier = QueryVerifier(context.node_id, credentials.keyring, telemetry.get_boot_id, sync.get_fleet_format)
+        responder = QueryResponder(context, link, decision_log, verifier.admit_search)
         telemetry.on_queries = responder.set_queries
         monitor = InputMonitor(context, link, service.replay.recent_rows, lambda: service.active)
         telemetry.get_drifted_inputs = lambda: monitor.drifted_inputs

@@ -67,7 +67,7 @@ class LoggingTower:
     async def query_log(self, **fields):
         """Return the answer and its records."""
         query = DecisionQuery(1, "tower", **{"limit": MAX_RECORD_COUNT} | fields)
-        answer = await QueryResponder(self.context, None, self.log)._build_answer(query)
+        answer = await QueryResponder(self.context, None, self.log, lambda query: True)._build_answer(query)
         return answer, decode_records(answer)
 
     def measure_size(self, pattern="*"):

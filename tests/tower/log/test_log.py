@@ -337,7 +337,9 @@ async def test_repeated_upload_has_the_same_payload(tower):
         blobs.append(chunk.header)
         raise UnreachableError("injected")
 
-    query_responder = responder.QueryResponder(tower.context, Mock(call_method=call_method, chunk_bytes=99), tower.log)
+    query_responder = responder.QueryResponder(
+        tower.context, Mock(call_method=call_method, chunk_bytes=99), tower.log, lambda query: True
+    )
     async with run_components(query_responder):
         for count in (1, 2):
             tower.add_decisions()

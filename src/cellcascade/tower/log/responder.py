@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Callable
 
 import msgspec
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from cellcascade.errors import InputError
 from cellcascade.link.rpc import CallError, Transport
 from cellcascade.link.upload import UploadChunk, upload_payload
 from cellcascade.node.context import NodeContext
+from cellcascade.node.log import FailureLog
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.telemetry.decision_messages import UPLOAD_ANSWER, AnswerHeader, DecisionAnswer, DecisionQuery
 from cellcascade.tower.log.search import search_log
@@ -22,7 +24,15 @@ _UPLOAD_TIMEOUT_S = 5.0
 
 
 class QueryResponder:
-    def __init__(self, context: NodeContext, transport: Transport, log: DecisionLog) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        transport: Transport,
+        log: DecisionLog,
+        admit_search: Callable[[DecisionQuery], bool],
+    ) -> None:
+        self._admit_search = admit_search
+        self._refusals = FailureLog(context.log, "decision_query_refused")
         self._context = context
         self._transport = transport
         self._log = log
@@ -48,6 +58,10 @@ class QueryResponder:
                     continue
                 try:
                     if self._unsent is None or self._unsent[0] != query.id:
+                        if not self._admit_search(query):  # After a restart, the site signs it again.
+                            problem = f"query {query.id} has no valid signature, or has been repeated"
+                            self._refusals.record_failure(InputError(problem), machine=machine_id)
+                            continue
                         self._unsent = query.id, await self._build_answer(query)
                     await self._upload_answer(machine_id, query, self._unsent[1])
                     self._unsent = None

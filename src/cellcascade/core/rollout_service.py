@@ -17,6 +17,7 @@ from cellcascade.generation import operator_messages as messages
 from cellcascade.generation.operator_messages import PromoteRequest, PublishProgress, PublishRequest, RolloutPlan
 from cellcascade.generation.rollout import Rollout
 from cellcascade.link.rpc import Empty, Peer, Router
+from cellcascade.model.spec import DecisionType
 from cellcascade.node.context import NodeContext
 
 
@@ -95,6 +96,7 @@ class RolloutService:
             label=manifest.provenance.label,
             plan=RolloutPlan(request.selector, is_held=True) if request.selector or request.is_held else None,
             promoted_shadow=number,
+            removed_types=tuple(DecisionType),  # The shadow's import has had that check.
         )
         return await self._importer.handle_publish(peer, publication)
 

@@ -19,7 +19,7 @@ from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.operator_messages import PublishRequest
-from cellcascade.model.spec import ModelPair
+from cellcascade.model.spec import DecisionType, ModelPair
 from cellcascade.node.context import NodeContext
 
 _ROWS_HASH_LENGTH = 16
@@ -86,7 +86,15 @@ class Admission:
         )
         try:
             rows, _ = await read_trusted_rows(self._replica, base, current.schema, pair.schema)
-            arguments = pair, current, None, self._context.fleet.learning, rows, stored.kind != "import"
+            arguments = (
+                pair,
+                current,
+                None,
+                self._context.fleet.learning,
+                rows,
+                stored.kind != "import",
+                tuple(DecisionType),
+            )
             await asyncio.to_thread(lambda: self.evaluate_models(validate_import, *arguments))
         except InputError as error:
             return str(error)

@@ -43,7 +43,7 @@ from cellcascade.link.rpc import CallError, Peer, RejectedError, RetryLaterError
 from cellcascade.model.format.tensors import compute_spec_ref, decode_spec
 from cellcascade.model.onnx.weight_grids import find_weight_grids
 from cellcascade.model.schema import Schema
-from cellcascade.model.spec import Gate, Model, ModelPair
+from cellcascade.model.spec import DecisionType, Gate, Model, ModelPair
 from cellcascade.model.training.action_costs import check_action_costs
 from cellcascade.model.training.distillation import replace_teacher
 from cellcascade.model.training.operating_point import inherit_class_weights
@@ -295,7 +295,7 @@ class Importer:
         inputs = pair, current, samples, self._context.fleet.learning, trusted_rows, request.skip_validation
         released_gates = base.released.gates if base.released else ()
         is_validated, gates, changes, compared_types = await asyncio.to_thread(
-            lambda: self._admission.evaluate_models(_validate_pair, *inputs, released_gates)
+            lambda: self._admission.evaluate_models(_validate_pair, *inputs, released_gates, request.removed_types)
         )
         self._action_changes = {request.request_id: changes}
         tower = await self._pack_model(base, pair.tower, request.request_id, for_hub=False)
@@ -407,11 +407,14 @@ def _validate_pair(
     trusted_rows: bytes | None,
     skip_validation: bool,
     released_gates: tuple[Gate, ...],
+    removed_types: tuple[DecisionType, ...],
 ) -> tuple[bool, tuple[Gate, ...], ActionChanges | None, tuple[TypeComparison, ...]]:
     """Return whether `pair` was validated on labelled rows, its gates with their row encodings, and what it changes."""
     recent = decode_state(samples).get_rows(pair)[: compute_import_row_limit(pair)]
     pair = inherit_class_weights(pair, released_gates, recent.rows)
-    is_validated = not skip_validation and validate_import(pair, current, samples, settings, trusted_rows)
+    is_validated = not skip_validation and validate_import(
+        pair, current, samples, settings, trusted_rows, removed_types=removed_types
+    )
     changes = count_fleet_changes(pair, current, samples, trusted_rows) if current else None
     pair = validate_import_precision(pair, samples, skip_validation)
     compared_types = compare_with_parent(pair, current, decode_state(samples)) if current else ()

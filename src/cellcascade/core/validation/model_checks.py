@@ -1,7 +1,7 @@
 """Decides whether a published or a learned pair may be released. Each check raises InputError with the reason."""
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -25,7 +25,7 @@ from cellcascade.errors import InputError
 from cellcascade.model.format.rows import allocate_rows, check_rows, decode_rows, encode_rows, has_schema, select_rows
 from cellcascade.model.format.tensors import compute_spec_ref
 from cellcascade.model.hardware import measure_precision_loss
-from cellcascade.model.spec import Floats, LabelledRows, ModelPair
+from cellcascade.model.spec import DecisionType, Floats, LabelledRows, ModelPair
 from cellcascade.model.training.action_costs import compare_costs, find_regression, replace_unconfirmed_weights
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS
 from cellcascade.model.training.class_order import check_class_order, check_released_order
@@ -64,6 +64,7 @@ def validate_import(
     settings: LearningSettings,
     trusted_rows: bytes | None = None,
     is_learned: bool = False,
+    removed_types: Collection[DecisionType] = (),
 ) -> bool:
     """Check that `pair` can replace `current`, on the trusted and the recent rows. Return whether they suffice, or
     else a deferred validation must follow.
@@ -72,7 +73,7 @@ def validate_import(
     """
     check_model_pair(pair)
     for head in current.tower.spec.heads if current else ():
-        if head.decision_type not in [gate.decision_type for gate in pair.gates]:
+        if head.decision_type not in [*removed_types, *(gate.decision_type for gate in pair.gates)]:
             raise InputError(f"the pair has no {head.decision_type.label} output, so those requests would fail")
     has_same_schema = current is None or current.schema.identity == pair.schema.identity
     comparisons: list[PairedActions] = []

@@ -90,3 +90,16 @@ async def test_later_command_on_the_models_ends_the_run(core, command):
 async def test_pair_with_other_inputs_is_refused(core):
     with pytest.raises(RejectedError, match="--shadow needs the inputs and the classes"):
         await core.client.publish_models(build_pair(1, feature_count=3), plan=SHADOW_IN_WEST)
+
+
+@run_on_regions
+async def test_folds_become_final_while_the_hubs_download_the_shadow(core, monkeypatch):
+    monkeypatch.setattr("cellcascade.lab.stub_hub.list_generations_in_force", lambda release: [release.released])
+    command = asyncio.create_task(core.client.publish_models(build_pair(1), plan=SHADOW_IN_WEST))
+    await core.wait_for_head(3)
+
+    for sequence in range(2):
+        await core.fold_deltas(build_delta(sequence))
+
+    assert core.get_snapshot().released.kind == "learned" and not command.done()
+    command.cancel()

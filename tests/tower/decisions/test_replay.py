@@ -1,4 +1,5 @@
 import asyncio
+import dataclasses
 from unittest import mock
 
 import msgspec
@@ -8,11 +9,12 @@ import pytest
 from cellcascade.background.jobs import run_to_completion
 from cellcascade.client import DecisionType
 from cellcascade.model.schema import InputSpec, Schema
+from cellcascade.model.serving.mlp import create_mlp
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.storage.blob_store import MissingBlobError
 from cellcascade.tower.decisions.replay import _is_row_prefix
 from cellcascade.tower.deltas.scoring import evaluate_rows
-from tests.cascade import create_manifest, create_pair, draw_features
+from tests.cascade import HEADS, create_manifest, create_pair, draw_features
 from tests.waiting import wait_until
 
 FEATURES = draw_features(200)
@@ -134,3 +136,18 @@ def create_schema(*inputs):
 def test_rows_are_not_compared_across_moved_values_or_changed_defaults(inputs, expected):
     schema = create_schema(("a", 2, (), ("x", "y")), ("b", 2, (1,)))
     assert _is_row_prefix(schema, create_schema(*inputs)) == expected
+
+
+async def test_replay_reports_that_a_much_larger_model_is_slower(tower, client):
+    metrics, pair = (
+        tower.context.metrics,
+        dataclasses.replace(create_pair(1), tower=create_mlp((4, 2048, 2048), HEADS, 1)),
+    )
+    await client.request_decisions(DecisionType.HANDOFF, FEATURES)
+    task = asyncio.create_task(tower.service.replay.run())
+
+    (await tower.service.prepare_generation(create_manifest(2, pair), pair.tower))()
+
+    await wait_until(lambda: metrics["replayed_time_percent"])
+    task.cancel()
+    assert metrics["replayed_time_percent"] > 150

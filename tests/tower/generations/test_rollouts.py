@@ -7,9 +7,11 @@ from msgspec.structs import replace
 
 from cellcascade.generation.manifest import ModelRef
 from cellcascade.generation.messages import POLL_HUB
+from cellcascade.generation.model_store import load_model
 from cellcascade.generation.rollout import Rollout, Wave, build_tower_set
 from cellcascade.generation.signing import sign_record
 from cellcascade.link.rpc import Priority
+from cellcascade.storage.blob_store import BlobStore
 from tests.generation.sync_cluster import (
     KEYRING,
     MACHINE_IDS,
@@ -18,6 +20,7 @@ from tests.generation.sync_cluster import (
     RateLimitedTransport,
     use_cluster,
 )
+from tests.generation.test_packages import MODEL, publish_model
 
 
 def start_rollout(core, number, other_ids=(), is_shadow=False):
@@ -81,3 +84,22 @@ async def test_towers_with_empty_disks_return_to_their_own_generations_during_a_
         cluster.restart_node(tower_id, files={}, keep_watermark=False)
 
     await cluster.wait_until(lambda: cluster.active == {"tower-0": number, "tower-1": released}, 100)
+
+
+@use_cluster
+async def test_activations_do_not_restart_the_download_of_a_shadow(cluster):
+    core, released = cluster.core, cluster.core.release.released
+    shadow, (size_bytes,) = publish_model(cluster)
+    core.release = replace(core.release, released=released)
+    start_rollout(core, shadow, is_shadow=True)
+    rollout = core.release.rollout
+
+    for _ in range(15):
+        core.roll_back(released)
+        core.release = replace(core.release, rollout=rollout)
+        core.signed_release = sign_record(core.release, KEYRING)
+        await asyncio.sleep(10)  # The download takes 70 s. Each activation cancels the read of one chunk.
+
+    assert cluster.downloaded_bytes["tower-0"] < 1.5 * size_bytes
+    store = BlobStore(cluster.nodes["tower-0"].disk)
+    assert load_model(store, core.chain.manifests[shadow].tower.spec).spec.parameter_count == MODEL.spec.parameter_count

@@ -92,6 +92,10 @@ class TowerGenerationState:
     def get_active(self) -> int:
         return self._activations[-1] if self._activations else 0
 
+    def is_awaited(self, number: int) -> bool:
+        """Return whether the tower may be downloading generation `number`. A shadow is below the active generation."""
+        return number > self.get_active() or (number == self._shadow and number not in self._downloaded)
+
     def get_downloaded_shadow(self) -> int:
         is_running = self.release and self.release.get_shadow() == self._shadow
         return self._shadow if is_running and self._shadow in self._downloaded else 0

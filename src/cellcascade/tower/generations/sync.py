@@ -379,11 +379,9 @@ class TowerGenerationSync:
             history = [manifest.tower for manifest in manifests.values()]
             # Under a quota, each retry would download a deleted patch again.
             encodings = [model.patch for model in history if is_disk_full and model.patch]
-            if not is_disk_full:  # An activation may have interrupted the download of a later generation.
-                later = (
-                    manifests[number] for number in numbers & manifests.keys() if number > self._state.get_active()
-                )
-                encodings = [package.blob for manifest in later for package in manifest.tower.packages]
+            if not is_disk_full:  # An activation may have interrupted the download of a later generation or a shadow.
+                awaited = filter(self._state.is_awaited, numbers & manifests.keys())
+                encodings = [package.blob for number in awaited for package in manifests[number].tower.packages]
             unfinished_spec = unfinished.tower.spec if unfinished else None
             await run_job(_delete_blobs, self._blobs, specs, encodings, unfinished_spec, history)
             await self._save_active_model()

@@ -43,6 +43,8 @@ class Overlap(msgspec.Struct, frozen=True):
     """In the response to an offer: the ledger's horizon of each of `origin_hub_ids`. Older deltas count as folded."""
     is_complete: bool = True
     """False while a recovered core reads folds back from the hubs. Any other delta may be in one of them."""
+    refusals: list[Refusal] = []
+    """In the response to an offer: those that a hub has reported to this site since the site's start."""
 
 
 class BatchHeader(msgspec.Struct, frozen=True):

@@ -16,6 +16,8 @@ class StoredGenerations(Protocol):
     """Set by the delta service: returns the lineages of the machine's deltas, or None until it has loaded them."""
     lineage_heads: dict[int, int]
     """Set by the delta service: the generation to download for each of those lineages, if the machine has none."""
+    generation_bytes: int
+    """The size of the two models of the newest generation that the machine has completed."""
 
     def get_lineages(self) -> dict[int, int]:
         """Return the lineage of each stored generation."""

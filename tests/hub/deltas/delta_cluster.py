@@ -53,6 +53,7 @@ class StubView:
         self.core_contact_age_s = 0.0
         self.stored_generation = None
         self.stored = self
+        self.generation_bytes = 0
         self.rolled_back = set()
         self.imports = [1]
         self.jumps = ()
@@ -139,6 +140,7 @@ class DeltaCluster:
         self.events, self.batches, self.refusals, self.senders = [], [], [], {}
         self.core_head = 10
         self.core_horizon = 0
+        self.retaining_tower_ids = []
         self.offered_ids = []
         self.offered_holder_ids = []
         self.upload_duration_s = 0
@@ -201,7 +203,8 @@ class DeltaCluster:
             self.offered_ids += offer.delta_ids
             self.offered_holder_ids += offer.holder_ids
             folded_ids = [delta_id for delta_id in offer.delta_ids if delta_id in self.list_folded_ids()]
-            return Overlap(folded_ids, required=[self.core_head])
+            refusals = [refusal for refusal in self.refusals if refusal.id in offer.delta_ids]
+            return Overlap(folded_ids, required=[self.core_head], refusals=refusals)
 
         async def handle_chunk(peer, chunk):
             partial_batches[peer] = data = partial_batches.get(peer, b"")[: chunk.offset] + chunk.data
@@ -213,7 +216,8 @@ class DeltaCluster:
 
         async def handle_inventory(peer, inventory):
             self.core_horizon = max(self.core_horizon, inventory.horizon)
-            return InventoryStatus(self.core_horizon, required=[self.core_head], awaited_tower_ids=[])
+            awaited_ids = self.retaining_tower_ids if inventory.first_head else []
+            return InventoryStatus(self.core_horizon, required=[self.core_head], awaited_tower_ids=awaited_ids)
 
         node.router.add_handler(REPORT_INVENTORY, handle_inventory)
         node.router.add_handler(OFFER_BATCH, handle_offer)

@@ -314,9 +314,7 @@ async def test_rebuilt_hub_does_not_refuse_a_forgotten_delta_before_it_has_learn
     assert [event["reason"] for event in core.list_events("delta_discarded")] == ["expired"]
 
 
-@pytest.mark.parametrize("has_moved", [False, True])
-@run_on_two_hubs
-async def test_rebuilt_hub_refuses_a_delta_without_an_acknowledgement_only_if_no_other_hub_can_have_it(core, has_moved):
+async def offer_to_rebuilt_hub_without_acknowledgement(core, has_moved):
     delta_id = await seal_delta(core, "t0")
     tower, home_settings = core.nodes["t0"], core.network.fleet.towers[0]
     destroy_hub(core)
@@ -342,9 +340,21 @@ async def test_rebuilt_hub_refuses_a_delta_without_an_acknowledgement_only_if_no
         core.nodes[machine_id].restart()
     await core.client.set_paused(False)
     await asyncio.sleep(5 * PERIOD_S)
+    return delta_id
+
+
+@pytest.mark.parametrize("has_moved", [False, True])
+@run_on_two_hubs
+async def test_rebuilt_hub_refuses_no_delta_that_it_may_have_acknowledged(core, has_moved):
+    delta_id = await offer_to_rebuilt_hub_without_acknowledgement(core, has_moved)
     reasons = [[event["reason"] for event in core.list_events(name)] for name in ("delta_refused", "delta_discarded")]
-    expected = (1, [[], ["expired"]]) if has_moved else (0, [["stale"], []])
-    assert (count_folds(core, delta_id), reasons) == expected
+    assert (count_folds(core, delta_id), reasons) == (int(has_moved), [[], ["expired"]])
+
+
+@pytest.mark.xfail(strict=True, reason="without any record of its acknowledgement, it equals a delta that is stale")
+@run_on_two_hubs
+async def test_delta_is_folded_after_its_hub_and_its_tower_have_lost_the_acknowledgement(core):
+    assert count_folds(core, await offer_to_rebuilt_hub_without_acknowledgement(core, has_moved=False)) == 1
 
 
 @run_on_two_hubs

@@ -171,7 +171,8 @@ class BatchIntake:
         queued_ids = overlap.queued + [delta_id for delta_id in overlap.folded if delta_id in pending_ids]
         horizons = {hub_id: ledger.get_horizon(hub_id) for hub_id in offer.origin_hub_ids}
         is_complete = snapshot.state.get_read_back() is None
-        return Overlap(folded_ids, queued_ids, release.list_required_generations(), horizons, is_complete)
+        refusals = self.reports.list_refusals(offer.delta_ids)
+        return Overlap(folded_ids, queued_ids, release.list_required_generations(), horizons, is_complete, refusals)
 
     async def _handle_chunk(self, peer: Peer, chunk: UploadChunk[BatchHeader]) -> UploadProgress[Overlap]:
         self._leadership.check_can_commit()

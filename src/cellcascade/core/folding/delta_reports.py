@@ -44,6 +44,9 @@ class DeltaReports:
     def add_refusal(self, refusal: Refusal) -> None:
         self._set_entry(refusal.id, refusal.reason)
 
+    def list_refusals(self, delta_ids: list[DeltaId]) -> list[Refusal]:
+        return [Refusal(key, entry) for key in delta_ids if isinstance(entry := self._entries.get(key), RefusalReason)]
+
     def remove_entry(self, delta_id: DeltaId) -> None:
         self._entries.pop(delta_id, None)
 

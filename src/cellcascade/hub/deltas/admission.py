@@ -9,6 +9,7 @@ import msgspec
 
 from cellcascade.config.fleet import Role
 from cellcascade.delta.content import validate_delta
+from cellcascade.delta.messages import Overlap
 from cellcascade.delta.records import MAX_STALENESS, Delta, DeltaId, Refusal, RefusalReason
 from cellcascade.delta.sample import UNKNOWN_ORIGIN, decode_sample
 from cellcascade.delta.upload import (
@@ -201,7 +202,8 @@ class DeltaAdmission:
                     return DeltaProgress()
                 if not header.acknowledgement and self._is_expired(header, head):
                     return DeltaProgress(result=RefusalReason.EXPIRED)
-                upload = await self._admit_delta(header, head)
+                if upload := await self._admit_delta(header, head):
+                    await self._store.check_free_space(header.payload.size_bytes)  # This saves the tower's link.
             if upload is not None:
                 if chunk.offset == len(upload.data):
                     upload.data += chunk.data
@@ -310,7 +312,7 @@ class DeltaAdmission:
         if not reason and self._is_from_lost_fleet(header, header.base_generation):
             reason = RefusalReason.REPLACED
         if not (reason or self._replica.has_seen_all_offers(header)):
-            reason = find_undone_reason(header.base_generation, self._view)
+            reason = find_undone_reason(header.base_generation, self._view) or await self._find_lost_refusal(header)
         if reason or header.payload.size_bytes > fleet.deltas.max_delta_bytes:
             await self._vote_to_refuse(header, reason or RefusalReason.INVALID)
             return None
@@ -378,23 +380,29 @@ class DeltaAdmission:
         self._store.verdicts.cast_vote(header.id, vote)
 
     async def _vote_to_refuse(self, header: DeltaHeader, reason: RefusalReason) -> None:
-        """Cast no vote if the core or another hub may have a delta whose acceptance this hub has since lost."""
+        """Cast no vote if this hub may have accepted the delta, and has since lost that verdict."""
         if reason is not RefusalReason.INVALID and not self._replica.has_seen_all_offers(header):
-            if not (overlap := await self._submitter.lookups.submit_item(header)).is_complete:
-                raise RetryLaterError(f"the core has not confirmed that it lacks {header.id}")
+            overlap = await self._look_up_delta(header)
             is_forgotten = header.base_generation < overlap.horizons.get(self._get_hub_id(), 0)
-            if is_forgotten or header.id in (*overlap.folded, *overlap.queued) or self._may_be_at_other_hub(header):
+            is_undecided = self._may_have_lost_verdict(header) and Refusal(header.id, reason) not in overlap.refusals
+            if is_forgotten or is_undecided or header.id in (*overlap.folded, *overlap.queued):
                 if not self._replica.has_recovered_peer():
                     raise RetryLaterError(f"a recovering peer may have the verdict on {header.id}")
                 raise _ForgottenVerdictError
         vote = VerdictEntry(DeltaState.REFUSING, reason=reason, base_generation=header.base_generation)
         self._store.verdicts.cast_vote(header.id, vote)
 
-    def _may_be_at_other_hub(self, header: DeltaHeader) -> bool:
-        """Return whether the tower may have moved away and back, and so resubmitted a delta that this hub has lost.
+    def _may_have_lost_verdict(self, header: DeltaHeader) -> bool:
+        """Return whether the hub may have judged the delta before it lost the tables of two or more machines."""
+        is_early = header.base_generation <= self._store.verdicts.first_head
+        return is_early and not self._replica.has_seen_all_offers(header)
 
-        The core knows nothing of that copy until the other hub submits it.
-        """
-        tower = self._context.fleet.towers_by_id.get(header.id.tower_id)
-        may_have_returned = tower is None or tower.rehome_count >= 2
-        return may_have_returned and header.base_generation <= self._store.verdicts.first_head
+    async def _look_up_delta(self, header: DeltaHeader) -> Overlap:
+        if not (overlap := await self._submitter.lookups.submit_item(header)).is_complete:
+            raise RetryLaterError(f"the core has not confirmed that it lacks {header.id}")
+        return overlap
+
+    async def _find_lost_refusal(self, header: DeltaHeader) -> RefusalReason | None:
+        """Screening cannot be repeated on the same samples, so only the core can recall that a delta was an outlier."""
+        refusals = (await self._look_up_delta(header)).refusals if self._may_have_lost_verdict(header) else []
+        return next((refusal.reason for refusal in refusals if refusal.id == header.id), None)

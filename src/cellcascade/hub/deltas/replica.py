@@ -65,6 +65,8 @@ class DeltaReplica:
         """Set by the submitter: the horizon that the retention period permits."""
         self.min_base_generation = 0
         """Set by the submitter: see `InventoryStatus.min_base_generation`."""
+        self.unretained_base = 0
+        """Set by the submitter: no tower retains a delta of this hub with a base up to this generation."""
         self.list_upload_bases: Callable[[], Iterable[int]] = tuple
         """Set by admission: returns the base generations of the payloads that are arriving."""
         self._context = context
@@ -173,6 +175,17 @@ class DeltaReplica:
             and verdict.payload in (None, replica.copies.get(delta_id))
         )
 
+    def list_lost_bases(self) -> list[int]:
+        """Return the base generations of the accepted deltas of which no machine has a copy."""
+        verdicts = self._store.verdicts
+        return [verdicts.get_entry(key).base_generation for key in verdicts.list_accepted_ids() if self._is_lost(key)]
+
+    def _is_lost(self, delta_id: DeltaId) -> bool:
+        states = [peer.state for peer in self.get_peers().values()]
+        return delta_id not in self._store.copies and all(
+            state and delta_id in state.verdicts.open_entries and delta_id not in state.copies for state in states
+        )
+
     async def _repeat_until_success(self, step: Callable[[], Awaitable[None]]) -> None:
         failures = FailureLog(self._context.log, "delta_recovery_failed")
         while True:
@@ -249,7 +262,7 @@ class DeltaReplica:
             self._votable_ids |= {delta_id for delta_id in deltas if self._incarnation in deltas[delta_id]}
 
     def _raise_horizon(self) -> None:
-        """Forget the verdicts that are older than every delta that any of the three machines may still acknowledge."""
+        """Forget the verdicts that are older than every unfolded delta that a machine or a tower may still hold."""
         peers = self.get_peers().values()
         states = [peer.state for peer in peers if peer.state and peer.state.votable_ids is None]
         horizon = min([self._get_max_horizon(), *(state.max_horizon for state in states)])
@@ -257,8 +270,8 @@ class DeltaReplica:
         if self._votable_ids is not None or len(states) < len(peers) or horizon <= verdicts.folded.horizon:
             return
         for delta_id, entry in verdicts.open_entries.items():
-            is_lost = all(delta_id in state.verdicts.open_entries and delta_id not in state.copies for state in states)
-            if delta_id in self._store.copies or not is_lost:
+            may_be_on_tower = entry.state is DeltaState.ACCEPTED and entry.base_generation > self.unretained_base
+            if may_be_on_tower or not self._is_lost(delta_id):
                 horizon = min(horizon, entry.base_generation)
         verdicts.raise_horizon(horizon)
 

@@ -16,7 +16,7 @@ class DeltaService:
     def __init__(
         self, context: NodeContext, transport: Transport, router: Router, view: GenerationView, signer: NodeSigner
     ) -> None:
-        self.store = DeltaStore(context)
+        self.store = DeltaStore(context, lambda: view.stored.generation_bytes)
         self.replica = DeltaReplica(context, transport, router, view, self.store)
         self._submitter = DeltaSubmitter(context, transport, view, self.store, self.replica)
         # The constructor adds the handlers.

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import errno
 import weakref
+from collections.abc import Callable
 
 import msgspec
 
@@ -23,10 +25,15 @@ from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
 VERDICTS_NAME = "verdicts"
 VERDICTS_V1_NAME = "delta_ledger"
 COPY_DIRECTORY = "deltas"
+DEFERRAL_CONDITION = "deltas_deferred"
+RESERVED_GENERATION_COUNT = 1.5
+"""A fold's two models, with their patches, its ledger and its receipt."""
+RESERVED_BYTES_PER_VERDICT = 512
+"""For the next version of the verdict table, and the delta's entry in a receipt."""
 
 
 class DeltaStore:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, get_generation_bytes: Callable[[], int]) -> None:
         self.verdicts = VerdictTable(first_head=MAX_GENERATION)
         self.copies: dict[DeltaId, BlobRef] = {}
         """The durable copies, least recently verified first."""
@@ -39,9 +46,11 @@ class DeltaStore:
         """By tower ID, the lineage of a resubmitted delta that waits until this machine stores a generation of it."""
         self.screening = HubScreening(context)
         self._context = context
+        self._get_generation_bytes = get_generation_bytes
         self._file = WatermarkedFile(context.disk, context.watermark, VERDICTS_NAME, VerdictTable, context.random)
         self._copy_locks = weakref.WeakValueDictionary[DeltaId, asyncio.Lock]()
         self._is_current = False
+        self._deferred_bytes = 0
         self._durable_revision = -1  # A loaded table is rewritten: its writer may have been killed before the fsync.
         self._writer = Coalescer[None, bool](lambda _: self._write_verdicts())
         self._write_failures = FailureLog(context.log, "verdict_write_failed")
@@ -61,6 +70,9 @@ class DeltaStore:
                         scrubbed_revisions = revisions
             if self.copies:
                 await self.read_copy(next(iter(self.copies)))
+            if DEFERRAL_CONDITION in self._context.conditions:
+                with contextlib.suppress(OSError):
+                    await self.check_free_space(self._deferred_bytes)
             self._context.metrics["unfolded_deltas"] = len(self.copies)
 
     async def _retry_unreadable_files(self) -> None:
@@ -98,9 +110,22 @@ class DeltaStore:
         payload = self.verdicts.get_entry(delta_id).payload
         return None if self.copies.get(delta_id) == payload else payload
 
+    async def check_free_space(self, size_bytes: int) -> None:
+        """Raise OSError unless a copy of `size_bytes` leaves room for the fold that lets this machine delete its deltas."""
+        reserve_bytes = int(RESERVED_GENERATION_COUNT * self._get_generation_bytes())
+        reserve_bytes += RESERVED_BYTES_PER_VERDICT * len(self.verdicts.open_entries)
+        free_bytes, problem = await asyncio.to_thread(self._context.disk.get_free_bytes), None
+        if free_bytes < size_bytes + reserve_bytes:
+            self._deferred_bytes = size_bytes
+            problem = f"new deltas wait: the disk has {free_bytes:,} bytes free, and their fold needs {reserve_bytes:,}"
+        self._context.set_condition(DEFERRAL_CONDITION, problem)
+        if problem:
+            raise OSError(errno.ENOSPC, problem)
+
     async def write_copy(self, delta_id: DeltaId, payload: BlobRef, data: bytes) -> None:
         """Store `data`, which the caller has verified against `payload`."""
         async with self._copy_locks.setdefault(delta_id, asyncio.Lock()):
+            await self.check_free_space(payload.size_bytes)
             await asyncio.to_thread(self._context.disk.write_file, f"{COPY_DIRECTORY}/{delta_id}", data)
             self._add_copy(delta_id, payload, data)
         self.screening.screen_delta(data)  # So that it also sees the deltas that a peer admitted.

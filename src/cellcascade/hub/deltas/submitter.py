@@ -29,7 +29,7 @@ from cellcascade.generation.view import GenerationView
 from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
-from cellcascade.hub.deltas.verdicts import Origin
+from cellcascade.hub.deltas.verdicts import MAX_GENERATION, Origin
 from cellcascade.link.relay import list_core_routes
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport
 from cellcascade.link.upload import UploadChunk, UploadProgress, upload_payload
@@ -121,13 +121,16 @@ class DeltaSubmitter:
         """Offer the stored generations until the core knows them, and merge the hub's horizon with the core's."""
         verdicts, stored, head = self._store.verdicts, self._view.stored, self._view.get_head()
         lineages = sorted({*self._store.lineages.values(), *self._store.awaited_lineages.values()})
-        peer_states = filter(None, (peer.state for peer in self._replica.get_peers().values()))
-        for first_head in (state.verdicts.first_head for state in peer_states):
-            verdicts.lower_first_head(first_head)
+        # An acknowledged delta may be on only one of the peers, so a single current table proves nothing.
+        peers = self._replica.get_peers().values()
+        verdicts.lower_first_head(
+            max(peer.state.verdicts.first_head if peer.state else MAX_GENERATION for peer in peers)
+        )
         if head and self._view.is_caught_up():
             verdicts.lower_first_head(head)
+        lost_base = max([verdicts.first_head, *self._replica.list_lost_bases()])
         inventory = Inventory(
-            verdicts.folded.horizon, stored.list_offers(), lineages, stored.may_lack_generations(), verdicts.first_head
+            verdicts.folded.horizon, stored.list_offers(), lineages, stored.may_lack_generations(), lost_base
         )
         is_blocked = self._status.blocked_lineages or (self._status.min_base_generation and inventory.lineages)
         if not (is_due or is_blocked or inventory != self._inventory):
@@ -141,14 +144,15 @@ class DeltaSubmitter:
         max_horizon = head - self._context.fleet.deltas.verdict_retention_generations
         if status.awaited_tower_ids == []:
             verdicts.lower_first_head(0)
+            self._replica.unretained_base = lost_base
         is_raise_due = max_horizon >= status.min_generation  # Skipped generation numbers do not count.
         if is_raise_due and not verdicts.first_head:
             self._replica.max_horizon = max_horizon
         explanation = (
             f"the hub forgets no delta ID until towers such as {', '.join(status.awaited_tower_ids or ())} report that "
-            f"they retain no delta up to generation {verdicts.first_head}; connect them, or remove them from the fleet"
+            f"they retain no delta up to generation {lost_base}; connect them, or remove them from the fleet"
         )
-        is_late = is_raise_due and status.awaited_tower_ids and max_horizon > verdicts.first_head
+        is_late = is_raise_due and status.awaited_tower_ids and max_horizon > lost_base
         self._context.set_condition(HORIZON_CONDITION, explanation if is_late else None)
 
     def _postpone_takeover(self, failure_start_s: float) -> None:
@@ -197,6 +201,8 @@ class DeltaSubmitter:
         self._unqueued_since_s = {
             key: self._unqueued_since_s.get(key, now_s) for key in accepted_ids if key not in known_ids
         }
+        for key in self._unsaved_ids.intersection(self._unqueued_since_s):  # No takeover delay runs until it is saved.
+            self._unqueued_since_s[key] = max(self._unqueued_since_s[key], now_s - self._get_batch_interval_s())
 
     def _get_origins(self, delta_ids: Iterable[DeltaId]) -> dict[DeltaId, Origin]:
         return {key: origin for key in delta_ids if (origin := self._store.verdicts.get_entry(key).origin)}

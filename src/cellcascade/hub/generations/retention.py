@@ -46,6 +46,7 @@ class GenerationRetention:
     ) -> None:
         self.list_pending_lineages: Callable[[], set[int] | None] = set
         self.lineage_heads: dict[int, int] = {}
+        self.generation_bytes = 0
         self.collection_lock = asyncio.Lock()
         """No generation is verified while garbage collection holds this."""
         self.update_requested = context.create_fleet_event()
@@ -255,11 +256,16 @@ class GenerationRetention:
             )
             return has_blobs and self._store.sync_manifest(manifest.number)
 
+        def compute_size_bytes(manifest: Manifest) -> int:
+            specs = manifest.tower.spec, manifest.hub.spec
+            return sum(ref.size_bytes for spec in specs for ref in list_model_blobs(self._blobs, spec))
+
         async with self.collection_lock:
-            manifests = list(filter(None, map(self._store.manifests.get, numbers)))
-            return await asyncio.to_thread(
-                lambda: {item.number: item.lineage for item in filter(is_complete, manifests)}
-            )
+            manifests = list(filter(None, map(self._store.manifests.get, sorted(numbers))))
+            complete = await asyncio.to_thread(lambda: list(filter(is_complete, manifests)))
+            if complete and complete[-1].number >= max(self._state.stored, default=0):
+                self.generation_bytes = await asyncio.to_thread(compute_size_bytes, complete[-1])
+            return {manifest.number: manifest.lineage for manifest in complete}
 
     def _drop_redundant(self) -> None:
         stored = self._state.stored

@@ -1,0 +1,131 @@
+"""A hub that may have lost a delta or its verdict calls none folded, and contradicts no verdict that the core knows."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from cellcascade.delta.records import Refusal, RefusalReason
+from cellcascade.delta.upload import RESUBMIT_DELTA, UPLOAD_DELTA
+from cellcascade.link.rpc import RetryLaterError
+from cellcascade.link.upload import UploadChunk
+from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, run_on_cluster
+
+
+def set_uplink(cluster, is_connected):
+    for machine_id in MACHINE_IDS:
+        cluster.network.blocked_pairs[machine_id, "core"] = not is_connected
+
+
+def erase_machines(cluster, machine_ids):
+    for machine_id in machine_ids:
+        cluster.nodes[machine_id].power_off()
+        cluster.nodes[machine_id].disk.restore_files({})
+        cluster.nodes[machine_id].watermark.restore_files({})
+
+
+async def acknowledge_delta(cluster):
+    """Return a chunk with the acknowledgement of a delta that only its tower and the running machines hold."""
+    set_uplink(cluster, False)
+    chunk = build_chunk(10)
+    progress = await cluster.nodes["t0"].call_method("a", UPLOAD_DELTA, chunk, timeout_s=10)
+    await asyncio.sleep(10)
+    cluster.retaining_tower_ids = ["t0"]
+    return UploadChunk(msgspec.structs.replace(chunk.header, acknowledgement=progress.acknowledgement), 0, chunk.data)
+
+
+async def restart_hub_and_advance_head(cluster):
+    for machine_id in MACHINE_IDS:
+        cluster.nodes[machine_id].restart()
+    set_uplink(cluster, True)
+    await asyncio.sleep(PERIOD_S)
+    cluster.set_settings(verdict_retention_generations=4)
+    cluster.set_head(30)
+    await asyncio.sleep(3 * PERIOD_S)
+
+
+async def check_late_tower_gets_its_fold(cluster, chunk):
+    await restart_hub_and_advance_head(cluster)
+    assert "t0" in cluster.nodes["a"].context.conditions["horizon_held"]
+    progress = await cluster.nodes["t0"].call_method("a", RESUBMIT_DELTA, chunk, timeout_s=10)
+    assert progress.acknowledgement, "the tower would delete the last copy"
+    await asyncio.sleep(3 * PERIOD_S)
+    assert cluster.list_folded_ids() == [chunk.header.id]
+    cluster.retaining_tower_ids = []
+    await asyncio.sleep(3 * PERIOD_S)
+    assert cluster.core_horizon == 26
+
+
+async def lose_all_copies(cluster):
+    chunk = await acknowledge_delta(cluster)
+    for machine_id in MACHINE_IDS:
+        cluster.nodes[machine_id].process.kill()
+        cluster.nodes[machine_id].disk.write_file(f"deltas/{chunk.header.id}", bytes(len(chunk.data)))
+    return chunk
+
+
+@run_on_cluster
+async def test_surviving_machine_that_missed_a_delta_does_not_end_the_wait_for_its_tower(cluster):
+    await asyncio.sleep(PERIOD_S)
+    cluster.nodes["c"].process.kill()
+    chunk = await acknowledge_delta(cluster)
+    erase_machines(cluster, "ab")
+    await check_late_tower_gets_its_fold(cluster, chunk)
+
+
+@run_on_cluster
+async def test_horizon_waits_for_the_tower_of_a_delta_whose_copies_are_all_corrupt(cluster):
+    await asyncio.sleep(PERIOD_S)
+    await check_late_tower_gets_its_fold(cluster, await lose_all_copies(cluster))
+
+
+@run_on_cluster
+async def test_horizon_passes_a_lost_delta_that_no_tower_retains(cluster):
+    await lose_all_copies(cluster)
+    cluster.retaining_tower_ids = []
+    await restart_hub_and_advance_head(cluster)
+    assert (cluster.list_folded_ids(), cluster.core_horizon) == ([], 26)
+
+
+async def offer_refused_delta_to_rebuilt_hub(cluster, is_known_to_core):
+    chunk = build_chunk(10)
+    cluster.refusals += [Refusal(chunk.header.id, RefusalReason.OUTLIER)] * is_known_to_core
+    cluster.retaining_tower_ids = ["t0"]
+    erase_machines(cluster, MACHINE_IDS)
+    for machine_id in MACHINE_IDS:
+        cluster.nodes[machine_id].restart()
+    await asyncio.sleep(PERIOD_S)
+    return (await cluster.send_chunk("a", chunk)).result
+
+
+@run_on_cluster
+async def test_rebuilt_hub_repeats_a_refusal_that_the_core_knows(cluster):
+    assert await offer_refused_delta_to_rebuilt_hub(cluster, True) is RefusalReason.OUTLIER
+
+
+@pytest.mark.xfail(strict=True, reason="only the leading site's memory recalls a refusal after the hub's loss")
+@run_on_cluster
+async def test_rebuilt_hub_repeats_a_refusal_that_the_core_has_forgotten(cluster):
+    assert await offer_refused_delta_to_rebuilt_hub(cluster, False) is RefusalReason.OUTLIER
+
+
+@run_on_cluster
+async def test_backlog_leaves_room_for_its_fold(cluster):
+    set_uplink(cluster, False)
+    for machine_id, capacity_bytes in zip(MACHINE_IDS, (200_000, 200_000, 170_000), strict=True):
+        cluster.views[machine_id].generation_bytes = 100_000
+        cluster.nodes[machine_id].disk.capacity_bytes = capacity_bytes
+    chunks = []
+    with pytest.raises(RetryLaterError, match="new deltas wait"):
+        for sequence in range(60):
+            await cluster.send_chunk("a", chunk := build_chunk(10, sequence))
+            chunks.append(chunk)
+    await asyncio.sleep(10)
+    assert chunks and min(cluster.nodes[key].disk.get_free_bytes() for key in MACHINE_IDS) > 140_000
+    assert "deltas_deferred" in cluster.nodes["a"].context.conditions
+
+    set_uplink(cluster, True)
+    await asyncio.sleep(3 * PERIOD_S)
+    assert set(cluster.list_folded_ids()) == {item.header.id for item in chunks}
+    assert not any("deltas_deferred" in cluster.nodes[key].context.conditions for key in MACHINE_IDS)
+    assert (await cluster.send_chunk("a", chunk)).result is None

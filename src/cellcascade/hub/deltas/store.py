@@ -111,7 +111,7 @@ class DeltaStore:
         return None if self.copies.get(delta_id) == payload else payload
 
     async def check_free_space(self, size_bytes: int) -> None:
-        """Raise OSError unless a copy of `size_bytes` leaves room for the fold that lets this machine delete its deltas."""
+        """Raise OSError unless a copy of `size_bytes` leaves room for the fold that frees the deltas."""
         reserve_bytes = int(RESERVED_GENERATION_COUNT * self._get_generation_bytes())
         reserve_bytes += RESERVED_BYTES_PER_VERDICT * len(self.verdicts.open_entries)
         free_bytes, problem = await asyncio.to_thread(self._context.disk.get_free_bytes), None

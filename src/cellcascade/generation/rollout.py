@@ -91,6 +91,12 @@ class Rollout(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     def is_complete(self) -> bool:
         return self.waves[-1].selector == ALL_TOWERS
 
+    @property
+    def size_bytes(self) -> int:
+        """Of the towers that it lists, approximately."""
+        sample_count = sum(len(wave.sample_hashes) for wave in self.waves)
+        return len(self.towers.bits) + len(self.earlier_towers.bits) + 5 * sample_count
+
     def add_wave(self, wave: Wave, towers: TowerSet) -> "Rollout":
         return replace(self, waves=(*self.waves, wave), towers=towers, earlier_towers=self.towers, has_passed=False)
 

@@ -131,3 +131,19 @@ def test_deferred_validation_ignores_the_samples_that_a_rollback_has_discarded(
             validate_served_import(*arguments)
     else:
         assert not validate_served_import(*arguments).is_valid
+
+
+@pytest.mark.parametrize(
+    ("others", "expected"), [(HEALTHY, "rejected"), (Behavior(2000), "in_trial"), (WEAK, "in_trial")]
+)
+@run_on_core(tower_count=6)
+async def test_surge_or_avalanche_outside_the_wave_explains_the_queue_of_their_hub(core, others, expected):
+    fleet = await start_fleet(core)
+    await core.client.publish_models(build_pair(1), plan=RolloutPlan("id=t0,t1", is_held=True))
+    await wait_for_hold(core)
+    queued = Behavior(fallback_share=0.5, miss_cause="hub_queue")
+
+    fleet.get_behavior = lambda tower_id, content: queued if content == 2 else others
+
+    await asyncio.sleep(60)
+    assert get_verdict(core) == expected

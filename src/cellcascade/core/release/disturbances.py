@@ -3,6 +3,8 @@
 Invariant: a deadline check reads only the report intervals since the last one that another cause explains.
 """
 
+from typing import NamedTuple
+
 from msgspec.structs import replace
 
 from cellcascade.core.release.checks import MIN_SLOWDOWN_RATIO, TowerCheck, TrialReports
@@ -40,20 +42,37 @@ def compute_work_ratios(reports: TrialReports) -> tuple[float, float]:
     return report.replayed_time_percent / 100, share / max(baseline_share, 1 / report.replayed_rows)
 
 
-def is_surge(check: TowerCheck, reports: TrialReports, work_ratio: float) -> bool:
-    """Return whether the load explains the misses of `check` in the tower's last interval.
+class Load(NamedTuple):
+    """Rows per second of one check, before the trial and in the last report interval."""
 
-    The request rate must have risen, and the generation must still answer as many rows in time as the usual load has.
-    One that causes `work_ratio` times the baseline's work fails under a load that the baseline would have carried.
-    """
+    usual_rate: float
+    rate: float
+    usual_throughput: float
+    throughput: float
+    """The rows that the check does not count as missed."""
+
+
+def measure_load(check: TowerCheck, reports: TrialReports, is_avalanche: bool = False) -> Load:
+    """The generation may cause a rise of the escalated share, so that adds to `rate` only with `is_avalanche`."""
     current, before = reports.current, reports.baseline
     usual = (before.first, before.newest) if before and before.report_count > 1 else (current.first, current.previous)
-    last = current.previous, current.newest
-    (usual_rate, usual_throughput), (rate, throughput) = (_measure_rates(check, *pair) for pair in (usual, last))
-    miss_share = check.measure_interval(*last).mean
+    usual_requests, usual_rate, usual_throughput = _measure_rates(check, *usual)
+    requests, rate, throughput = _measure_rates(check, current.previous, current.newest)
+    if not is_avalanche:
+        rate = usual_rate * requests / usual_requests if usual_requests else 0.0
+    return Load(usual_rate, rate, usual_throughput, throughput)
+
+
+def is_surge(check: TowerCheck, tower: NodeReports, load: Load, work_ratio: float) -> bool:
+    """Return whether `load`, of the tower or of its hub, explains the misses of `check` in the tower's last interval.
+
+    The rate must have risen, and the generation must still answer as many rows in time as the usual load has.
+    One that causes `work_ratio` times the baseline's work fails under a load that the baseline would have carried.
+    """
+    miss_share = check.measure_interval(tower.previous, tower.newest).mean
     is_too_slow = work_ratio >= MIN_SLOWDOWN_RATIO and work_ratio * (1 - miss_share) >= 1
-    has_throughput = throughput >= MIN_THROUGHPUT_RATIO * usual_throughput
-    return rate > MIN_SURGE_RATIO * usual_rate > 0 and miss_share > 0 and has_throughput and not is_too_slow
+    has_throughput = load.throughput >= MIN_THROUGHPUT_RATIO * load.usual_throughput
+    return load.rate > MIN_SURGE_RATIO * load.usual_rate > 0 and miss_share > 0 and has_throughput and not is_too_slow
 
 
 def is_outage(tower: NodeReports, report_interval_s: float, is_hub_loading: bool) -> bool:
@@ -65,8 +84,8 @@ def is_outage(tower: NodeReports, report_interval_s: float, is_hub_loading: bool
     return later.sum_counters(names) > earlier.sum_counters(names)
 
 
-def _measure_rates(check: TowerCheck, earlier: NodeReport, later: NodeReport) -> tuple[float, float]:
-    """Return the requests per second, and the rows per second that `check` counts as answered in time."""
+def _measure_rates(check: TowerCheck, earlier: NodeReport, later: NodeReport) -> tuple[float, float, float]:
+    """Return the requests, the rows of `check`, and those that it does not count as missed, each per second."""
     sample, duration_s = check.measure_interval(earlier, later), max(later.uptime_ms - earlier.uptime_ms, 1) / 1000
     request_count = later.sum_counters(REQUEST_COUNTERS) - earlier.sum_counters(REQUEST_COUNTERS)
-    return request_count / duration_s, (sample.size - sample.total) / duration_s
+    return request_count / duration_s, sample.size / duration_s, (sample.size - sample.total) / duration_s

@@ -21,7 +21,14 @@ from cellcascade.core.release import checks
 from cellcascade.core.release.baseline import Baseline
 from cellcascade.core.release.checks import MIN_SAMPLE_SIZE, TowerCheck
 from cellcascade.core.release.controls import ControlInterval, Reports
-from cellcascade.core.release.disturbances import UndisturbedIntervals, compute_work_ratios, is_outage, is_surge
+from cellcascade.core.release.disturbances import (
+    Load,
+    UndisturbedIntervals,
+    compute_work_ratios,
+    is_outage,
+    is_surge,
+    measure_load,
+)
 from cellcascade.core.release.groups import divide_towers
 from cellcascade.core.release.selection import MAX_EXTRA_CANARY_COUNT, count_canaries
 from cellcascade.core.store.snapshot import Snapshot
@@ -187,7 +194,7 @@ class TrialEvaluator:
             history.degraded_hub_member_ids.update(
                 key for key in compared if any(item.id not in live_ids for item in fleet.get_hub(key).machines)
             )
-        self._record_disturbances(fleet, compared, machines)
+        self._record_disturbances(fleet, compared, controls, machines)
         all_regressions: dict[TowerCheck, dict[str, tuple[float, float]]] = defaultdict(dict)
         exempt_ids = self._list_escalation_checks(machines)
         for check in (*self._list_request_checks(), low_confidence, *exempt_ids):
@@ -236,25 +243,40 @@ class TrialEvaluator:
             evidence = _add_group_vote(evidence, name, vote._replace(wave_index=statistics.mode(indices or [None])))
         return evidence
 
-    def _record_disturbances(self, fleet: Fleet, towers: Mapping[str, checks.TrialReports], machines: Reports) -> None:
+    def _record_disturbances(
+        self, fleet: Fleet, towers: Mapping[str, checks.TrialReports], controls: Reports, machines: Reports
+    ) -> None:
         """A surge explains no hub error, and no miss of a hub model that the machines have measured as slower."""
         if self.baseline.is_learned_step:
             return
         loaded_ids = {key for key, machine in machines.items() if self.trial.generation in machine.newest.loads}
+        hub_loads = self._measure_hub_loads(fleet, towers, controls) if self._has_new_hub_model else {}
         for key, reports in towers.items():
-            tower = reports.current
+            tower, hub = reports.current, fleet.get_hub(key)
             tower_ratio, hub_ratio = compute_work_ratios(reports)
-            explained: list[TowerCheck] = [
-                *(check for check in (_LATE_DECISIONS, _SHED_ROWS) if is_surge(check, reports, tower_ratio)),
-                *(check for check in (_QUEUE_MISSES, _UNANSWERED) if is_surge(check, reports, hub_ratio)),
+            loads: list[tuple[TowerCheck, Load, float]] = [
+                (check, measure_load(check, reports), tower_ratio) for check in (_LATE_DECISIONS, _SHED_ROWS)
             ]
-            is_hub_loading = not tower.is_parent_standby and loaded_ids.isdisjoint(
-                machine.id for machine in fleet.get_hub(key).machines
-            )
+            if hub_loads:
+                loads += [(check, hub_loads[check, hub.id], hub_ratio) for check in (_QUEUE_MISSES, _UNANSWERED)]
+            explained = [check for check, load, ratio in loads if is_surge(check, tower, load, ratio)]
+            is_hub_loading = not tower.is_parent_standby and loaded_ids.isdisjoint(item.id for item in hub.machines)
             if is_outage(tower, fleet.telemetry.report_interval_s, is_hub_loading):
                 explained += _QUEUE_MISSES, _UNANSWERED, _ALL_MISSES
             for check in explained:
                 self._undisturbed.record_disturbance(check, key, tower)
+
+    def _measure_hub_loads(
+        self, fleet: Fleet, towers: Mapping[str, checks.TrialReports], controls: Reports
+    ) -> dict[tuple[TowerCheck, str], Load]:
+        """Sum the loads of each hub's watched towers, which share its workers whichever generation they run."""
+        starts, parts = self._interval.control_starts, defaultdict(list)
+        others = {key: checks.TrialReports(tower, starts.get(key), False, False) for key, tower in controls.items()}
+        for key, reports in {**others, **towers}.items():
+            is_avalanche = key in others or key in self.history.avalanche_ids
+            for check in (_QUEUE_MISSES, _UNANSWERED):
+                parts[check, fleet.get_hub(key).id].append(measure_load(check, reports, is_avalanche))
+        return {key: Load(*map(sum, zip(*loads, strict=True))) for key, loads in parts.items()}
 
     def _select_active(self, towers: Reports) -> Reports:
         return {key: tower for key, tower in towers.items() if tower.generation == self.trial.generation}

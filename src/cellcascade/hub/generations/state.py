@@ -100,7 +100,7 @@ class HubGenerationState:
         is_newer = self.release and (poll.release_sequence is None or self.release.sequence > poll.release_sequence)
         signed = self.signed_release if is_newer and poll.takes_release else None
         rollout = self.release.rollout if self.release and signed and poll.defers_large_release else None
-        is_deferred = rollout is not None and len(rollout.towers.bits) > MAX_POLLED_FILTER_BYTES
+        is_deferred = rollout is not None and rollout.size_bytes > MAX_POLLED_FILTER_BYTES
         return HubStatus(
             release=None if is_deferred else signed,
             is_release_deferred=is_deferred,

@@ -29,12 +29,12 @@ from tests.model.synthetic import draw_rows, get_trained_pair
 from tests.model.training.test_training import compute_loss
 
 
-def activate_model(trainer, model, number, lineage, feature_count=8, kind="import", discarded_ranges=()):
+def activate_model(trainer, model, number, lineage, feature_count=8, restores=None, discarded_ranges=()):
     gates = [Gate(head.decision_type, 0.1, 1.0, 1.0) for head in model.spec.heads]
     with np.errstate(all="ignore"):
         served_model = TowerModel(number, feature_count, gates, model)
     provenance = Provenance(discarded_ranges=discarded_ranges)
-    manifest = SimpleNamespace(number=number, lineage=lineage, kind=kind, provenance=provenance)
+    manifest = SimpleNamespace(number=number, lineage=lineage, restores=restores, provenance=provenance)
     trainer.set_generation(manifest, model, served_model)
 
 
@@ -110,7 +110,9 @@ async def test_compatible_import_keeps_the_outcomes(has_new_input):
         model = attach_schema(model, Schema((*schema.inputs, InputSpec("load", "float32", (), (7,))), schema.outputs))
     async with run_trainer() as (trainer, _):
         trainer.add_outcomes(rows)
-        activate_model(trainer, model, number=6, lineage=6, feature_count=8 + has_new_input, discarded_ranges=((1, 5),))
+        activate_model(
+            trainer, model, number=8, lineage=6, feature_count=8 + has_new_input, restores=6, discarded_ranges=((1, 5),)
+        )
         sample = trainer.take_outcomes()
     assert (sample.outcome_count, sample.first_generation) == (500, 5)
     assert sorted(sample.rows.features.tolist()) == sorted(row + [7] * has_new_input for row in rows.features.tolist())
@@ -120,7 +122,7 @@ async def test_compatible_import_keeps_the_outcomes(has_new_input):
     ("change", "reason"),
     [
         ({"feature_count": 12}, "schema"),
-        ({"kind": "rollback"}, "rollback"),
+        ({"restores": 5}, "rollback"),
         ({"discarded_ranges": ((4, 6),)}, "rollback"),
     ],
 )

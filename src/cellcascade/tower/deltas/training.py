@@ -223,9 +223,9 @@ class TowerTrainer:
 
 
 def _has_rollback_between(earlier: Manifest, later: Manifest) -> bool:
-    """A tower can skip the rollback's own generation."""
-    ranges = later.provenance.discarded_ranges
-    return later.kind == "rollback" or any(restores <= earlier.number < number for restores, number in ranges)
+    """A tower can skip the rollback's own generation, or the import that a rollback restores."""
+    ranges = [*later.provenance.discarded_ranges, (later.restores or later.number, later.number)]
+    return any(restores <= earlier.number < number for restores, number in ranges)
 
 
 def _train_period(

@@ -12,6 +12,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from cellcascade.core.policy.invariants import check_transition
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.policy.verdicts import derive_verdicts
 from cellcascade.core.store.interface import Record, Store
@@ -227,7 +228,10 @@ class Replica:
             state = replace(state, release=commands.record_command_times(state.release, previous.release, now_ms))
         state = derive_verdicts(state, base.build_graph())
         state = replace(state, history=limit_history(state.history, compute_max_detailed_bytes(self._context.fleet)))
-        record = await self._store.swap_record("state", base.record, encode_state(state))
+        data = encode_state(state)
+        if base.record.version == self.snapshot.record.version:  # Otherwise the swap fails.
+            check_transition(previous, state, base.manifests)
+        record = await self._store.swap_record("state", base.record, data)
         if record is None:
             raise ConflictError(f"another commit replaced version {base.record.version} of the core state")
         for number in state.recovered:

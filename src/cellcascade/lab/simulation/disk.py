@@ -18,6 +18,8 @@ class VirtualDisk:
         """Reads of these files fail with EIO until the file is replaced or deleted, as on a bad sector."""
         self.is_unreadable = False
         """Whether every read fails with EIO, as on an interrupted storage path."""
+        self.is_mounted = True
+        """If not, the directory is empty and read-only."""
         self._durable_files: dict[str, bytes] = {}
 
     def read_file(self, name: str, offset: int = 0, length: int | None = None) -> bytes:
@@ -64,10 +66,10 @@ class VirtualDisk:
         self.unreadable_names.discard(name)
 
     def get_size(self, name: str) -> int | None:
-        return len(self.files[name]) if name in self.files else None
+        return len(self.files[name]) if name in self.files and self.is_mounted else None
 
     def list_files(self, directory: str) -> list[str]:
-        paths = (name.rpartition("/") for name in self.files if name.startswith(directory))
+        paths = (name.rpartition("/") for name in self.files if name.startswith(directory) and self.is_mounted)
         return sorted(base_name for parent, _, base_name in paths if parent == directory)
 
     def read_durable_file(self, name: str) -> bytes | None:
@@ -100,7 +102,7 @@ class VirtualDisk:
             self.files[name] = self._durable_files[name] = data[:index] + suffix
 
     def _get_content(self, name: str) -> bytes:
-        if name not in self.files:
+        if name not in self.files or not self.is_mounted:
             raise FileNotFoundError(errno.ENOENT, "No such file", name)
         return self.files[name]
 
@@ -109,5 +111,7 @@ class VirtualDisk:
             self.before_change()
         if not is_caller_alive():
             raise OSError(errno.EIO, "The process was killed")
+        if not self.is_mounted:
+            raise OSError(errno.EROFS, "Read-only file system")
         if needs_space and self.is_full:
             raise OSError(errno.ENOSPC, "No space left on device")

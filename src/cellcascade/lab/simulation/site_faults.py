@@ -1,6 +1,8 @@
 """Faults of a whole hub or of the whole core. Each is a coroutine that undoes itself when it ends."""
 
 import asyncio
+import contextlib
+from collections.abc import Iterator
 
 from cellcascade.config.fleet import Hub, Role
 from cellcascade.lab.simulation.fault_model import FaultModel
@@ -64,7 +66,7 @@ async def restore_core(model: FaultModel, node: VirtualNode) -> None:
         await _run_commands_for_periods(model, model.random.choice((0, 3)))
         if model.random.random() < 0.3:
             await operator.back_up_core()
-    with model.block_traffic(cores, model.list_machines(advanced_hubs)):
+    with model.block_traffic(cores, model.list_machines(advanced_hubs)), _unmount_archives(model):
         with model.power_off(cores):
             for core in cores:
                 model.replace_files(core)
@@ -148,6 +150,19 @@ async def restore_hub_images(model: FaultModel, node: VirtualNode) -> None:
                 machine.disk.restore_files(files)
                 machine.watermark.restore_files({})
         await model.wait_periods(0, 1)
+
+
+@contextlib.contextmanager
+def _unmount_archives(model: FaultModel) -> Iterator[None]:
+    """In the seeds whose branches leave the core, its archives are empty directories during the block."""
+    cores = model.list_nodes(Role.CORE) if model.plan.fleet.release.retained_branches == 1 else []
+    for core in cores:
+        core.archive.is_mounted = False
+    try:
+        yield
+    finally:
+        for core in cores:
+            core.archive.is_mounted = True
 
 
 def _split_hubs(model: FaultModel) -> tuple[list[Hub], list[Hub]]:

@@ -99,8 +99,10 @@ async def test_old_disk_loses_its_pending_fold_when_an_excluded_hub_returns_the_
     check_single_fold(core, delta)
 
 
-async def refold_without_other_hub(core, delta):
-    """Lose the core and the hub `other`, and return the generation into which `delta` is then folded."""
+async def refold_without_other_hub(core, delta, has_archives=False):
+    """Lose the core and the hub `other`, and return the generation that then contains `delta`."""
+    for core_id in () if has_archives else CORE_IDS:
+        core.nodes[core_id].archive = VirtualDisk()
     for machine_id in OTHER_MACHINE_IDS:
         core.nodes[machine_id].process.kill()
     restore_disks(core)
@@ -136,6 +138,25 @@ async def test_source_with_the_only_copy_of_a_delta_duplicates_no_other(core, so
     check_single_fold(core, delta)
     assert list_folding_generations(core, delta) == [number]
     assert await count_folds(core, delta, build_pair(), number) == 1
+
+
+@pytest.mark.parametrize(
+    "source",
+    ["archive", pytest.param("backup", marks=pytest.mark.xfail(strict=True, reason="a fold cannot be split"))],
+)
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_only_copy_of_a_delta_of_a_destroyed_hub_returns(core, source):
+    await core.submit_batch(build_batch(only_copy := build_delta(1), hub_id="other"), machine_id="m3")
+    await fold_without_hub(core, delta := build_delta(0))
+    await core.wait_for_head(2)
+    await write_backup(core.client, backup := VirtualDisk())
+
+    await refold_without_other_hub(core, delta, has_archives=source == "archive")
+    if source == "backup":
+        await restore_backup(core.client, backup)
+
+    check_single_fold(core, delta)
+    assert list_folding_generations(core, only_copy) == [2]
 
 
 @pytest.mark.parametrize("later_fold_count", [0, 20])
@@ -197,7 +218,7 @@ async def test_delta_that_an_excluded_hub_may_have_folded_is_held(core, is_remov
     await wait_until(lambda: not has_deltas(core))
 
     (number,) = list_folding_generations(core, delta)
-    assert (number == 2) != is_removed and await get_condition(core, "hubs_unread") is None
+    assert number == 2 and await get_condition(core, "hubs_unread") is None
 
 
 @pytest.mark.parametrize("is_recovered", [True, False])

@@ -6,6 +6,7 @@ still holds such a delta would have it folded a second time.
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 
 import msgspec
 
@@ -21,7 +22,7 @@ from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.generation.graph import GenerationGraph
-from cellcascade.generation.manifest import Manifest
+from cellcascade.generation.manifest import Manifest, Signed
 from cellcascade.generation.messages import BlobRequest
 from cellcascade.generation.signing import decode_signed
 from cellcascade.generation.transfer import BlobUnavailableError
@@ -92,6 +93,15 @@ class ArchivedLedgers:
                 problems[site_id] = f"{site_id}: {error}"
         return found, problems
 
+    async def list_unmarked_folds(self, base: Snapshot) -> list[Signed]:
+        """Return the last fold of each branch in this site's archive that has not left the core, newest first."""
+        if not (archive := self._context.archive):
+            return []
+        min_number = min(base.ledger.get_horizon(hub.id) for hub in self._context.fleet.hubs)
+        folds = await asyncio.to_thread(_read_last_folds, archive, min_number, lambda manifest: True)
+        departed = {number for _, (number, _, _) in (await self.list_tips(base))[0]}
+        return [folds[number] for number in sorted(folds.keys() - departed, reverse=True)]
+
     async def mark_tips(self) -> None:
         """Mark the tips that have left the core in this site's archive, whichever site has led at that time."""
         numbers = set(self._replica.snapshot.state.release.archived_tips)
@@ -112,7 +122,8 @@ class ArchivedLedgers:
         """No command can restore a tip whose manifest or ledger is damaged, so its deltas may be folded again."""
         tips: list[ArchivedTip] = []
         numbers = {number for number, _ in list_archived_files(archive, TIP_DIRECTORY, min_number)}
-        numbers |= {*self._replica.snapshot.state.release.archived_tips, *_list_old_tips(archive)}
+        old_tips = _read_last_folds(archive, 0, lambda manifest: not manifest.height)  # Release 0.4.3 marked no tip.
+        numbers |= {*self._replica.snapshot.state.release.archived_tips, *old_tips}
         for number in sorted(number for number in numbers if number >= min_number):
             with contextlib.suppress(InputError):
                 manifest, _ = read_archived_manifest(archive, self._keyring, self._replica.snapshot, number)
@@ -131,17 +142,18 @@ def _write_marks(archive: Disk, numbers: set[int]) -> None:
             archive.write_file(f"{TIP_DIRECTORY}/{name}", b"")
 
 
-def _list_old_tips(archive: Disk) -> set[int]:
-    """Return the folds of release 0.4.3 that no other one extends. That release marked no tip. This blocks."""
+def _read_last_folds(archive: Disk, min_number: int, is_in_range: Callable[[Manifest], bool]) -> dict[int, Signed]:
+    """Return the folds that no other one extends, from `min_number` up to the first manifest out of range."""
     manifests, signed_manifests = {}, {}
-    for number, name in list_archived_files(archive, "manifests", 0):
+    for number, name in list_archived_files(archive, "manifests", min_number):
         with contextlib.suppress(InputError, *DECODE_ERRORS):
             signed = decode_signed(archive.read_file(f"manifests/{name}"))
-            if (manifest := msgspec.msgpack.decode(signed.body, type=Manifest)).height:
+            if not is_in_range(manifest := msgspec.msgpack.decode(signed.body, type=Manifest)):
                 break
             manifests[number], signed_manifests[number] = manifest, signed
     folds = [item for item in GenerationGraph(manifests, signed_manifests).manifests.values() if item.kind == "learned"]
-    return {fold.number for fold in folds} - {fold.weights_parent for fold in folds}
+    parents = {fold.weights_parent for fold in folds}
+    return {fold.number: signed_manifests[fold.number] for fold in folds if fold.number not in parents}
 
 
 async def _read_blob(source: ArchiveSource, ref: BlobRef) -> bytes | None:

@@ -1,6 +1,7 @@
 """Compares what hub machines store with the core's state, and reads back the generations that the core lacks."""
 
 import asyncio
+import contextlib
 import dataclasses
 from collections.abc import Container, Iterable
 from typing import Literal
@@ -16,6 +17,7 @@ from cellcascade.core.recovery.archived_ledgers import ArchivedLedgers
 from cellcascade.core.recovery.archived_lineages import ArchivedLineages
 from cellcascade.core.recovery.generation_fetcher import GenerationFetcher
 from cellcascade.core.recovery.second_folds import list_refolded
+from cellcascade.core.store.archive_reader import ArchiveSource
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
@@ -124,6 +126,8 @@ class InventoryService:
             explanation = f"{error}; hubs hold the deltas from before generation {read_back.end_number}"
             self._context.set_condition(UNREAD_CONDITION_NAME, explanation)
             raise
+        if read_back.is_forced or not all(self._is_known(base, number) for number in read_back.tips):
+            await self._adopt_archived_folds(read_back)
         if (base := self._replica.snapshot).state.get_read_back() != read_back:  # Another recovery has followed.
             return
         state = replace(base.state, unread_hub_ids=(), covered_archived_tips=base.state.release.archived_tips)
@@ -134,6 +138,22 @@ class InventoryService:
         else:
             await self._replica.commit_state(base, base.state)
         self._context.log.emit_event("read_back_finished")
+
+    async def _adopt_archived_folds(self, read_back: ReadBack) -> None:
+        """Read the final folds that only removed hubs and the archive have, before their deltas are folded again."""
+        context, replica = self._context, self._replica
+        source = ArchiveSource(context, self._transport, context.node_id)
+        for signed in await self.archived_tips.list_unmarked_folds(replica.snapshot):
+            with contextlib.suppress(InputError):  # It is damaged, or from another deployment.
+                manifest, released = verify_record(signed, Manifest, self._keyring), replica.snapshot.released
+                is_own_fleet = released and released.provenance.fleet_token == manifest.provenance.fleet_token
+                if manifest.number >= read_back.end_number or not is_own_fleet:
+                    continue
+                fetcher = GenerationFetcher(context, self._transport, replica, self._keyring, (), source)
+                if not self._is_known(replica.snapshot, manifest.number) and await fetcher.fetch_ledger(manifest):
+                    verdict = await self._examine_generation(replica.snapshot.add_manifests([signed]), manifest)
+                    if verdict == "new deltas" and await fetcher.fetch_generation(manifest):
+                        await self._read_generation(fetcher, manifest, [signed], verdict)
 
     def _list_unread_hubs(self, state: CoreState, machine_ids: Container[str]) -> tuple[str, ...]:
         """Return the hubs of the open read-back that have fewer than two of `machine_ids`."""

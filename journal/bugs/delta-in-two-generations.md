@@ -47,3 +47,5 @@ not hold them.
 
 **Test.** `tests/core/recovery/test_duplicates.py`. Four expected failures there show the open cases. The lab's checker reports
 every second restorable fold, those included (`tests/lab/checker/test_contributions.py`).
+
+**Later.** The core now [leaves such a generation out](refolded-generation-adopted.md), even if it has the only copy of another delta.

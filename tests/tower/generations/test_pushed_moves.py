@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import os
 from random import Random
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -268,6 +269,25 @@ def test_tower_whose_move_has_failed_its_trial_activates_nothing_at_an_outdated_
         await asyncio.sleep(20)
 
     run_on_moving_fleet(restore_image, tmp_path)
+
+
+def test_tower_that_awaits_its_move_takes_a_rollback_at_its_home_hub(tmp_path):
+    async def roll_back(fleet):
+        cluster = fleet.cluster
+        await cluster.advance_generations(1, [TOWER_ID])
+        fleet.copy_images()
+        with mock.patch.object(fleet, "update_tower"):
+            fleet.start_move("third", "new")
+            await asyncio.sleep(5)
+            await cluster.wait_for_towers(cluster.core.roll_back(1), 5, [TOWER_ID])
+            assert fleet.get_version(TOWER_ID) == 0 < fleet.get_version("hub-a")
+            cluster.partition_nodes(["core"])
+            fleet.restore_tower(fleet.tower_images[1])
+            await asyncio.sleep(20)
+        cluster.heal_partitions()
+        await fleet.pushing
+
+    run_on_moving_fleet(roll_back, tmp_path)
 
 
 def test_former_standby_that_missed_both_changes_gives_no_bound(tmp_path):

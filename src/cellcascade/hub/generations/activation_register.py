@@ -115,10 +115,15 @@ class ActivationRegister:
         placement, count = self.registry.status.placements.get(tower_id), record.to_activation().get_move_count()
         return tower is None or count < max(tower.rehome_count, placement.rehome_count if placement else 0)
 
-    def _lists_later_move(self, tower_id: str, activation: Activation) -> bool:
-        """`run` would delete its record. The registry's count is no reason to refuse, because a move can be undone."""
+    def _is_outdated_guest(self, tower_id: str, activation: Activation) -> bool:
+        """Return whether the settings list a move that a guest lacks, so that `run` would delete its record.
+
+        That is safe for a home tower: every bound from records needs its home hub's, and a deleted one gives none.
+        The registry's count is no reason to refuse, because a move can be undone.
+        """
         tower = self._context.fleet.towers_by_id.get(tower_id)
-        return tower is not None and activation.get_move_count() < tower.rehome_count
+        is_outdated = tower is not None and activation.get_move_count() < tower.rehome_count
+        return is_outdated and self.registry.is_guest(tower_id, activation)
 
     def update_record(
         self, tower_id: str, activation: Activation, is_from_tower: bool, epoch: int | None = None
@@ -195,7 +200,7 @@ class ActivationRegister:
         check_tower_or_guest(self._context, peer)
         if activation.generation > (head := self._get_head()):
             raise RetryLaterError(f"generation {activation.generation} is above the machine's head, {head}")
-        if self._lists_later_move(peer.node_id, activation):
+        if self._is_outdated_guest(peer.node_id, activation):
             raise RetryLaterError(f"the settings of {peer.node_id} lack a move that this machine's settings list")
         epoch = await self._register_activation(peer.node_id, activation)
         self.update_record(peer.node_id, activation, is_from_tower=True, epoch=epoch)
@@ -224,7 +229,7 @@ class ActivationRegister:
         fleet = self._context.fleet
         hub_id = fleet.get_hub(self._context.node_id).id
         are_listed = all(fleet.is_tower_of_hub(key, hub_id) or fleet.is_guest_of_hub(key, hub_id) for key, _ in items)
-        are_listed &= not any(self._lists_later_move(*item) for item in items)
+        are_listed &= not any(self._is_outdated_guest(*item) for item in items)
         for tower_id, activation in items:
             self.update_record(tower_id, activation, is_from_tower=False, epoch=0)
         return await self._writer.submit_item(None) and are_listed

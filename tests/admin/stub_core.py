@@ -11,6 +11,7 @@ from cellcascade.admin.push import Push
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import GET_STATUS, CoreStatus
 from cellcascade.link.rpc import UnreachableError
+from cellcascade.node.key_cutoff import KeyCutoff
 from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_fleet, decode_settings, encode_fleet
 
@@ -60,7 +61,9 @@ class StubCore:
             case messages.GET_CORE_SETTINGS:
                 package = self.packages[max(reversed(versions), key=versions.get)] if versions else None
                 fleet, counts = encode_fleet(self.get_fleet()), self.registered_counts
-                return messages.CoreSettings(version, fleet, package, nonce=self.nonce, registered_counts=counts)
+                return messages.CoreSettings(
+                    version, fleet, package, nonce=self.nonce, registered_counts=counts, cutoff=KeyCutoff(5, 0.0)
+                )
             case messages.GET_PROGRESS:
                 node_versions = dict.fromkeys(self.get_fleet().node_ids, version) | self.reported_versions
                 return {

@@ -5,12 +5,14 @@ import contextlib
 import shutil
 import time
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from cellcascade.admin.authority import KeyKind
+from cellcascade.admin.core_client import CoreClient
 from cellcascade.admin.deployment import open_deployment
 from cellcascade.admin.push import Push
 from cellcascade.cli.deployment import fleet_app
@@ -177,7 +179,7 @@ def test_a_repeated_push_reverts_what_an_interrupted_one_left_unconfirmed(tmp_pa
         asyncio.get_running_loop().call_later(1, core.reported_versions.update, {"tower-1": reported_version})
         with pytest.raises(InputError, match=r"version 2 was reverted.* tower-1"):
             await core.push()
-        assert core.get_fleet().links == fleet.links
+        assert core.get_fleet().links == fleet.links == load_fleet(tmp_path / "hubs" / "hub-1.toml").links
         core.reported_versions["tower-1"] = None
         assert (await core.push()).disconnected_ids == ["tower-1"]
 
@@ -339,6 +341,26 @@ async def test_push_revokes_the_nodes_whose_entries_were_deleted_by_hand(tmp_pat
         deployment.replace_fleet(replace(deployment.fleet, hubs=deployment.fleet.hubs[:1]))
     await core.push(discarded_hub_ids=[hub.id])
     assert core.get_settings().revoked_certificates >= {read_serial(tmp_path, machine.id) for machine in hub.machines}
+
+
+async def test_first_push_of_a_pulled_directory_confirms_the_revocations_of_the_other_copy(core):
+    old = core.copy_directory("old")
+    await core.push(lambda deployment: deployment.revoke_credentials("tower-1"))
+    await core.pull(old)
+    failure = mock.patch.object(CoreClient, "confirm_revocations", side_effect=UnreachableError("no quorum"))
+    with failure, pytest.raises(InputError, match="revocations may not survive"):
+        await core.push(directory=old)
+
+
+async def test_hubs_get_the_moment_of_each_revocation_of_a_machine_also_from_a_pulled_directory(core):
+    old, serial, start_s = core.copy_directory("old"), read_serial(core.directory, "hub-1-a"), time.time()
+    await core.push(lambda deployment: list(map(deployment.revoke_credentials, ["hub-1-a", "tower-1"])))
+    cutoffs = core.get_settings("hub-1").key_cutoffs
+    assert cutoffs.keys() == {serial, format_group_serial("hub-1-a", 0)}
+    assert cutoffs[serial].head == 5 and start_s <= cutoffs[serial].time_s <= time.time()
+    await core.pull(old)
+    await core.push(directory=old)
+    assert core.get_settings("hub-1").key_cutoffs == cutoffs
 
 
 @pytest.mark.parametrize(("registered_count", "expected_count"), [(0, 0), (2, 3), (2**62, 0)])

@@ -3,7 +3,7 @@ import pytest
 from cellcascade.admin.authority import KeyKind, create_authority
 from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError
-from cellcascade.link.identity.credentials import load_credentials
+from cellcascade.link.identity.credentials import format_serial, load_credentials
 from cellcascade.link.identity.node_signer import CertificateSigner
 
 
@@ -16,9 +16,10 @@ def test_only_a_hub_machine_of_the_same_authority_signs_as_a_hub(tmp_path):
     authority, foreign = create_authority(tmp_path / "authority"), create_authority(tmp_path / "foreign")
     signer, verifier = (create_signer(authority, tmp_path / name, Role.HUB) for name in "ab")
     signature = signer.sign_message(b"message")
+    serial = format_serial(load_credentials(tmp_path / "a").read_certificate())
     create_signer(authority, tmp_path / "a", Role.HUB)  # A renewal does not invalidate the signature.
 
-    verifier.verify_message(b"message", signature, Role.HUB)
+    assert verifier.verify_message(b"message", signature, Role.HUB) > {serial, "cellcascade CA"}
 
     for message, invalid in [
         (b"other", signature),

@@ -488,15 +488,18 @@ class Deployment:
 
     def split_fleet(self) -> None:
         """Write each hub's fleet file, each node's systemd drop-in, and the targets of an unedited prometheus.yml."""
-        for hub in self.fleet.hubs:
-            tables = _convert_to_tables(extract_hub_part(self.fleet, hub))
-            self._update_file(f"{HUBS_DIRECTORY}/{hub.id}.toml", HUB_FILE_HEADER + msgspec.toml.encode(tables))
+        self.write_hub_parts(self.fleet)
         self._update_systemd_files(render_drop_ins(self.fleet))
         name = f"prometheus/{CONFIGURATION_FILE}"
         if self._disk.get_size(name) and is_generated_configuration(
             self._disk.read_file(name).decode(errors="replace")
         ):
             self._update_file(name, render_prometheus_files(self.fleet)[CONFIGURATION_FILE].encode())
+
+    def write_hub_parts(self, fleet: Fleet) -> None:
+        for hub in fleet.hubs:
+            tables = _convert_to_tables(extract_hub_part(fleet, hub))
+            self._update_file(f"{HUBS_DIRECTORY}/{hub.id}.toml", HUB_FILE_HEADER + msgspec.toml.encode(tables))
 
     def update_units(self) -> None:
         self._update_systemd_files(render_units(self.fleet))

@@ -1,7 +1,7 @@
 """Builds the signed settings of the core, of each hub's machines and of each hub's towers."""
 
 from collections import defaultdict
-from collections.abc import Collection, Sequence, Set
+from collections.abc import Collection, Mapping, Sequence, Set
 from datetime import timedelta
 
 import msgspec
@@ -16,6 +16,7 @@ from cellcascade.link.budget.http_budget import compute_share_mbps
 from cellcascade.link.budget.tower_budget import build_tower_limits
 from cellcascade.link.datagram.frames import CHUNK_BYTES
 from cellcascade.link.identity.credentials import OPERATOR_UNITS, format_serial
+from cellcascade.node.key_cutoff import KeyCutoff
 from cellcascade.settings.encoding import encode_fleet, sign_settings
 from cellcascade.settings.messages import IssuedCertificate, Package, Settings
 
@@ -34,6 +35,7 @@ def build_packages(
     push_id: str = "",
     forced_ids: Set[str] = frozenset(),
     standby_trial_ids: Set[str] = frozenset(),
+    key_cutoffs: Mapping[str, KeyCutoff] = {},
 ) -> list[Package]:
     """Return one package for each hub, and then the core's. A tower's `former_hubs` forward its new hub's package.
 
@@ -93,6 +95,7 @@ def build_packages(
                 moving_ids.intersection(part.towers_by_id if is_for_machines else reader_ids) if hub else ()
             ),
             standby_trial_ids=frozenset(key for key in reader_ids if key in standby_trial_ids),
+            key_cutoffs=dict(key_cutoffs) if is_for_machines and hub else {},
             issued=[record for record in issued if record.role in list(Role)],
             issued_restricted=[record for record in issued if record.role not in list(Role)],
         )

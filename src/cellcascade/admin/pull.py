@@ -82,6 +82,9 @@ async def pull_settings(deployment: Deployment, transport: Transport) -> PullRes
         push_ids={newest.version: newest.push_id},
         sent_record_count=len(deployment.list_issued()),
         sent_fleet=sent_fleet,
+        # The other copy's push may have ended without a quorum of hubs.
+        has_unconfirmed_revocations=bool(fleet.revoked_certificates or fleet.retired_authorities),
+        key_cutoffs={key: cutoff for settings in all_settings for key, cutoff in settings.key_cutoffs.items()},
     )
     deployment.write_state(STATE_FILE, state)
     return PullResult(

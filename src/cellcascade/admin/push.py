@@ -23,6 +23,7 @@ from cellcascade.generation.manifest import Release
 from cellcascade.generation.quorum import get_hub_sets, has_write_quorum
 from cellcascade.link.identity.keyring import encode_signing_key
 from cellcascade.link.rpc import CallError, Empty, RejectedError, Transport, UnreachableError
+from cellcascade.node.key_cutoff import KeyCutoff
 from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_fleet, encode_fleet
 from cellcascade.settings.messages import CoreSettings, Package, Settings
@@ -84,6 +85,7 @@ class Push:
         """The confirmed version of each node that has reported a problem with its settings during this command."""
         self._restored_version: int | None = None
         self._registered_counts: dict[str, int] = {}
+        self._cutoff = KeyCutoff(None, 0.0)
         self._standby_trial_ids: set[str] = set()
 
     async def push_settings(self, force: bool = False) -> PushResult:
@@ -221,6 +223,8 @@ class Push:
         state.add_moves(sent, reverted := replace(reverted, towers=tuple(towers)))
         self._standby_trial_ids.update(counts)
         await self._send_fleet(reverted)
+        # A node that is installed from a file with the running version would use the rejected edit without a trial.
+        self._deployment.write_hub_parts(replace(reverted, settings_version=self._version))
         await self._send_signing_key()
 
     def _list_moves_to_lost_hubs(self, previous: Fleet) -> set[str]:
@@ -314,6 +318,9 @@ class Push:
         self._version = max(self._version, version, *self._state.push_ids)
         counts = (entry for response, _ in results for entry in response.registered_counts.items())
         self._registered_counts = dict(sorted(counts, key=lambda entry: entry[1]))
+        cutoffs = [response.cutoff for response, _ in results]
+        head = max((cutoff.head for cutoff in cutoffs if cutoff.head is not None), default=None)
+        self._cutoff = KeyCutoff(head, max(cutoff.time_s for cutoff in cutoffs))
         await self._wait_for_first_reports(max(response.report_delay_s for response, _ in results))
         return newest
 
@@ -495,6 +502,7 @@ class Push:
         self._version += 1
         push_id = state.push_ids[self._version] = secrets.token_hex(16)
         hub_ids = state.list_forwarding_hubs(fleet)
+        state.add_key_cutoffs(deployment, replace(self._cutoff, time_s=max(self._cutoff.time_s, time.time())))
         packages = build_packages(
             deployment,
             fleet,
@@ -504,6 +512,7 @@ class Push:
             push_id,
             self._forced_ids,
             self._standby_trial_ids,
+            state.key_cutoffs,
         )
         deployment.set_settings_version(self._version)
         state.sent_record_count, state.sent_file_name = len(deployment.list_issued()), deployment.fleet_path.name

@@ -6,8 +6,9 @@ import msgspec
 
 from cellcascade.admin import AUTHORITY_DIRECTORY
 from cellcascade.admin.deployment import Deployment
-from cellcascade.config.fleet import Fleet, Tower
+from cellcascade.config.fleet import Fleet, Role, Tower
 from cellcascade.errors import InputError
+from cellcascade.node.key_cutoff import KeyCutoff
 from cellcascade.settings.encoding import decode_fleet
 from cellcascade.settings.messages import Settings
 
@@ -50,6 +51,15 @@ class PushState(msgspec.Struct):
     """The `rehome_count` of each moving tower in signed settings that only a minority of the core nodes may store."""
     sent_file_name: str = ""
     """The fleet file of the last push. The commands of earlier releases delete this field."""
+    key_cutoffs: dict[str, KeyCutoff] = {}
+    """See `Settings.key_cutoffs`."""
+
+    def add_key_cutoffs(self, deployment: Deployment, cutoff: KeyCutoff) -> None:
+        """Give `cutoff` to each revoked hub machine's key and each retired authority that has none."""
+        fleet, holder_ids = deployment.fleet, deployment.get_holder_ids()
+        machine_ids = {record.id for record in deployment.list_issued() if record.role == Role.HUB}
+        serials = (serial for serial in fleet.revoked_certificates if holder_ids.get(serial) in machine_ids)
+        self.key_cutoffs = dict.fromkeys((*serials, *fleet.retired_authorities), cutoff) | self.key_cutoffs
 
     def assign_rehome_counts(
         self, previous: Fleet, fleet: Fleet, registered_counts: Mapping[str, int] = {}

@@ -78,7 +78,7 @@ async def run_core(
         settings_service = CoreSettingsService(
             context, transport, router, settings, service.fleet_status, service.has_confirmed_revocations
         )
-        settings_service.get_registered_counts = lambda: service.replica.snapshot.state.tower_registry.rehome_counts
+        settings_service.get_state = lambda: service.replica.snapshot.state
         components.append(settings_service)
         if context.fleet.cores_by_id[context.node_id].witness:
             components.append(HttpEndpoints(context))

@@ -9,10 +9,12 @@ from cellcascade.config.fleet import Role
 from cellcascade.core.audit import log_command
 from cellcascade.core.confirmed_versions import ConfirmedVersions
 from cellcascade.core.fleet_status import DISCONNECT_INTERVAL_COUNT, FleetStatus
+from cellcascade.core.policy.state import CoreState
 from cellcascade.generation.messages import ACTIVATION_QUORUM
 from cellcascade.link.identity.keyring import decode_signing_key, derive_verify_key
 from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
+from cellcascade.node.key_cutoff import KeyCutoff
 from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_settings, encode_fleet
 from cellcascade.settings.messages import CORE_SCOPE, NodeProgress, Package, Settings, VersionQuery
@@ -40,7 +42,8 @@ class CoreSettingsService(SettingsSync):
         has_confirmed_revocations: Callable[[], bool],
     ) -> None:
         super().__init__(context, transport, router, store)
-        self.get_registered_counts: Callable[[], dict[str, int]] = dict
+        self.get_state: Callable[[], CoreState] = CoreState
+        self._has_current_state = has_confirmed_revocations
         self._fleet_status = status
         self._statements = StatementService(
             context, transport, router, store, self._install_lock, has_confirmed_revocations
@@ -212,7 +215,7 @@ class CoreSettingsService(SettingsSync):
         return Empty()
 
     async def _get_core_settings(self, peer: Peer, request: Empty) -> messages.CoreSettings:
-        newest, fleet = self._get_newest_package(), self._context.fleet
+        newest, fleet, state = self._get_newest_package(), self._context.fleet, self.get_state()
         report_time = self._start_time + DISCONNECT_INTERVAL_COUNT * fleet.telemetry.report_interval_s
         is_awaiting = self._context.node_id in fleet.site_ids and (
             len(self._fleet_status.get_known_nodes()) < len(fleet.node_ids)
@@ -224,7 +227,8 @@ class CoreSettingsService(SettingsSync):
             self._store.get_adopted_serials(),
             self._statements.nonce,
             max(report_time - asyncio.get_running_loop().time(), 0.0) if is_awaiting else 0.0,
-            self.get_registered_counts(),
+            state.tower_registry.rehome_counts,
+            KeyCutoff(state.release.head if self._has_current_state() else None, self._context.get_unix_time_s()),
         )
 
     async def _get_progress(self, peer: Peer, request: Empty) -> dict[str, NodeProgress]:

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from random import Random
 
 from cellcascade.config.fleet import Fleet, Hub
+from cellcascade.node.key_cutoff import KeyCutoff
 from cellcascade.node.log import EventLog
 from cellcascade.storage.disk import Disk
 
@@ -49,6 +50,8 @@ class NodeContext:
     """Whether the parent answers a tower's generation polls, which carry `settings_offers`."""
     revocations_version: int = 0
     """The highest version of signed settings whose revocations are in `fleet`, even if the node has reverted it."""
+    key_cutoffs: dict[str, KeyCutoff] = field(default_factory=dict)
+    """On a hub machine, `Settings.key_cutoffs` of the newest settings."""
     unlisted_hub_ids: frozenset[str] = frozenset()
     """On a core node, the hubs that newer settings than `fleet` have added."""
     unlisted_call_times_s: dict[str, float] = field(default_factory=dict)

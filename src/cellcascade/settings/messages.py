@@ -10,6 +10,7 @@ from cellcascade.config.fleet import NodeId, Role
 from cellcascade.link.identity.credentials import format_group_serial
 from cellcascade.link.identity.keyring import VerifyKey
 from cellcascade.link.rpc import Empty, Method, OperatorRole, Priority
+from cellcascade.node.key_cutoff import KeyCutoff
 
 CORE_SCOPE = "_core"
 """A scope names the readers of a package: the core nodes, or, by its ID, one hub. No hub ID has an underscore."""
@@ -73,6 +74,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     """Like `issued`, for viewers and publishers. A core of release 0.4.3 could not decode them in that field."""
     standby_trial_ids: frozenset[str] = frozenset()
     """The moving towers whose home hub may be lost, although that is no reason to revert these settings."""
+    key_cutoffs: dict[str, KeyCutoff] = {}
+    """For hub machines: by serial number of a revoked hub machine, and by name of a retired authority."""
 
     @property
     def scope(self) -> str:
@@ -119,6 +122,8 @@ class CoreSettings(msgspec.Struct, frozen=True):
     """After a start of the node, the remaining time in which a running node may not have reported yet."""
     registered_counts: dict[str, int] = {}
     """`TowerRegistry.rehome_counts`."""
+    cutoff: KeyCutoff = KeyCutoff(None, 0.0)
+    """For a revocation at this moment."""
 
 
 class VersionQuery(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -286,6 +286,7 @@ class SettingsStore:
         )
         if merged != context.fleet:  # Components recompute their plans for each new object.
             context.set_fleet(merged)
+        context.key_cutoffs = self._newest.key_cutoffs if self._newest else {}
         context.has_reverted_settings = self._is_reverted and self._file_fleet.settings_version < self.get_version()
         is_outdated = self.role is Role.CORE and self._signed_version > max(fleet.settings_version, self.get_version())
         context.unlisted_hub_ids = self._signed_hub_ids.difference(fleet.hubs_by_id) if is_outdated else frozenset()

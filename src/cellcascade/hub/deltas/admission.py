@@ -232,7 +232,7 @@ class DeltaAdmission:
         header = msgspec.structs.replace(header, base_generation=entry.get_true_base() or header.base_generation)
         hub_id = entry.origin.hub_id if entry.origin else self._get_hub_id()
         signature = await asyncio.to_thread(self._signer.sign_message, header.encode_statement(hub_id, lineage))
-        return Acknowledgement(hub_id, lineage, signature)
+        return Acknowledgement(hub_id, lineage, signature, self._context.get_unix_time_s())
 
     def _get_hub_id(self) -> str:
         return self._context.fleet.get_hub(self._context.node_id).id
@@ -305,8 +305,9 @@ class DeltaAdmission:
         self._check_id_reuse(header)
         if self._store.verdicts.get_entry(header.id).state is not DeltaState.UNKNOWN:
             return self._start_upload(header) if self._store.get_missing_payload(header.id) else None
-        if header.acknowledgement:
-            return await self._readmit_delta(header, header.acknowledgement)
+        if header.acknowledgement and await self._is_acknowledgement_valid(header, header.acknowledgement):
+            return await self._readmit_delta(header, header.acknowledgement.lineage)
+        header = msgspec.structs.replace(header, acknowledgement=None)
         fleet = self._context.fleet
         reason = find_refusal_reason(header.base_generation, head, self._view, fleet.release.generation_period_s)
         if not reason and self._is_from_lost_fleet(header, header.base_generation):
@@ -342,10 +343,17 @@ class DeltaAdmission:
         manifest = None if header.fleet_token is None else self._view.get_manifest(generation)
         return manifest is not None and header.fleet_token != manifest.provenance.fleet_token
 
-    async def _readmit_delta(self, header: DeltaHeader, acknowledgement: Acknowledgement) -> Upload:
+    async def _is_acknowledgement_valid(self, header: DeltaHeader, acknowledgement: Acknowledgement) -> bool:
+        """Return False if its key was already revoked. Raise InputError unless a hub machine has signed it."""
+        statement = header.encode_statement(acknowledgement.hub_id, acknowledgement.lineage)
+        names = await asyncio.to_thread(self._signer.verify_message, statement, acknowledgement.signature, Role.HUB)
+        cutoffs = filter(None, map(self._context.key_cutoffs.get, names))
+        return not any(
+            item.precedes_acknowledgement(header.base_generation, acknowledgement.time_s) for item in cutoffs
+        )
+
+    async def _readmit_delta(self, header: DeltaHeader, lineage: int) -> Upload:
         """Take an acknowledged delta that this hub lacks. Only its first admission judges it."""
-        statement = header.encode_statement(acknowledgement.hub_id, lineage := acknowledgement.lineage)
-        await asyncio.to_thread(self._signer.verify_message, statement, acknowledgement.signature, Role.HUB)
         numbers = [number for number, other in self._view.stored.get_lineages().items() if other == lineage]
         if not numbers or not self._view.is_caught_up():
             self._store.awaited_lineages[header.id.tower_id] = lineage

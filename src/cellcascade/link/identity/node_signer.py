@@ -13,7 +13,14 @@ from cryptography.hazmat.primitives.serialization import Encoding, load_pem_priv
 
 from cellcascade.config.fleet import Role
 from cellcascade.errors import DECODE_ERRORS, InputError
-from cellcascade.link.identity.credentials import CA_HISTORY_FILE, Credentials
+from cellcascade.link.identity.credentials import (
+    CA_HISTORY_FILE,
+    Credentials,
+    format_group_serial,
+    format_serial,
+    get_common_name,
+    get_revocation_count,
+)
 
 _ALGORITHM = ec.ECDSA(hashes.SHA256())
 
@@ -23,14 +30,17 @@ class NodeSigner(Protocol):
 
     def sign_message(self, message: bytes) -> bytes: ...
 
-    def verify_message(self, message: bytes, signature: bytes, role: Role) -> None:
-        """Raise InputError unless a node with `role` has returned `signature` for `message`."""
+    def verify_message(self, message: bytes, signature: bytes, role: Role) -> set[str]:
+        """Raise InputError unless a node with `role` has returned `signature` for `message`.
+
+        Return the entries of `revoked_certificates` and `retired_authorities` that would cover the signer's key.
+        """
 
 
 class CertificateSigner:
     """Implements NodeSigner. A signature includes the certificate.
 
-    It outlives the certificate's expiry and revocation, and the retirement of its authority.
+    It outlives the certificate's expiry and revocation, and the retirement of its authority; see `KeyCutoff`.
     """
 
     def __init__(self, credentials: Credentials) -> None:
@@ -46,7 +56,7 @@ class CertificateSigner:
         assert isinstance(key, ec.EllipticCurvePrivateKey), "the authority issues only elliptic-curve keys"
         return msgspec.msgpack.encode((certificate.public_bytes(Encoding.DER), key.sign(message, _ALGORITHM)))
 
-    def verify_message(self, message: bytes, signature: bytes, role: Role) -> None:
+    def verify_message(self, message: bytes, signature: bytes, role: Role) -> set[str]:
         authority_certificates = self._credentials.ca_path.read_bytes()
         with contextlib.suppress(FileNotFoundError):
             authority_certificates += (self._credentials.directory / CA_HISTORY_FILE).read_bytes()
@@ -63,7 +73,9 @@ class CertificateSigner:
                 has_role = x509.NameAttribute(x509.NameOID.ORGANIZATIONAL_UNIT_NAME, role.value) in certificate.subject
                 if has_role and isinstance(key, ec.EllipticCurvePublicKey):
                     key.verify(raw_signature, message, _ALGORITHM)
-                    return
+                    holder_id, count = get_common_name(certificate.subject), get_revocation_count(certificate)
+                    group_serial = format_group_serial(holder_id, count)
+                    return {format_serial(certificate), group_serial, get_common_name(certificate.issuer)}
         raise InputError(
             f"the signature is not that of a {role} node with a certificate from an authority of this fleet"
         )

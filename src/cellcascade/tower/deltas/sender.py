@@ -165,8 +165,10 @@ class DeltaSender:
                 return
             self._context.log.emit_event("transfer_started", size_bytes=len(payload))
             await upload_payload(send_chunk, payload, self._transport.chunk_bytes, progress.next_offset)
-        if progress.acknowledgement:
-            await self._outbox.acknowledge_entry(entry, progress.acknowledgement)
+        if acknowledgement := progress.acknowledgement:
+            earlier = entry.header.acknowledgement
+            time_s = min(acknowledgement.time_s, earlier.time_s if earlier else self._context.get_unix_time_s())
+            await self._outbox.acknowledge_entry(entry, msgspec.structs.replace(acknowledgement, time_s=time_s))
         elif (reason := progress.result) is None:
             await self._outbox.remove_entry(entry, "released" if is_resubmission else "acknowledged")
         else:

@@ -16,10 +16,10 @@ confirmed version (`confirmed-versions`, `settings.stored.v1`). Only a stored co
 file or a site that was down. It costs one write every 2 s while nodes confirm. A confirmation that no site has stored still causes a revert within
 the hour, because it cannot be told from a node that the settings cut off.
 
-**Why that stays.** The expected failure gives the second push the same answers as `test_a_repeated_push_reverts_what_an_interrupted_one_left_unconfirmed[None]`, which must
-revert. Storing each confirmation at once would only shorten the window: a node can confirm and stop before its report leaves it. Waiting for a node that is cut off
-to revert by itself does not separate the two, because its hub's settings may be the cause. The revert names the node, exits with 2 and keeps the edit in `fleet.toml`.
+**Third fix.** A model showed that case without any restart: the tower confirms, and stops before its next report. The two histories cannot be told apart, so the
+push no longer guesses. It reverts the interrupted push only if a node reports that it does not run those settings, as one does after its own revert. For a node that is only silent, the
+settings stay, and the command names it and exits with 2. The cost: if a hub's settings keep a tower out, the operator has to undo the edit.
 
 **Test.** `test_an_interrupted_push_is_judged_by_the_last_report_of_a_disconnected_node` in tests/admin/test_push_checks.py, and
 `test_a_push_keeps_an_interrupted_one_that_a_node_confirmed_before_both_sites_restarted` in tests/settings/test_push.py.
-`test_a_push_keeps_an_interrupted_one_whose_confirmation_no_site_has_stored` shows the open case, and is expected to fail.
+`test_a_push_keeps_an_interrupted_one_whose_confirmation_no_site_has_stored` shows the third case.

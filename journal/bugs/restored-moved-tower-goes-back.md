@@ -50,5 +50,11 @@ act alike. Each way out breaks something else:
 
 A tower with a `watermark_directory` that is not restored has its own bound.
 
-**Test.** `tests/tower/generations/test_move_by_copied_file.py` and `test_restore_after_move.py`. The open case now needs a forced move
+**Test.** `tests/tower/generations/test_move_by_copied_file.py` and `test_restore_after_move.py`. The open case, which is an expected failure there, needs a copied file
 ([hub-moves.md](../hub-moves.md)).
+
+## `--force`
+
+A model showed the open case on daemons with `fleet push --force`. That option now skips the record only for a tower with a `watermark_directory`, or one of whose hubs the
+operator has declared destroyed. Any other move that no hub can record is refused, so such a tower cannot move while fewer than half of the hubs are connected.
+A copied file passes no command that could refuse it, and the three options above remain its only remedies.

@@ -68,8 +68,8 @@ user), and the files in systemd/ to /etc/systemd/system. Then run:
 
 Core nodes and hub machines keep a watermark in their watermark_directory, by default {watermark_directory}. Exclude
 it from backups, and empty it before you start a machine that was restored from an image. A tower without a
-watermark_directory answers nothing after a reboot until it reaches the core through a hub, or both its home hub and its
-standby.
+watermark_directory on a file system of its own answers nothing after a reboot until it reaches the core through a hub,
+or both its home hub and its standby.
 
 Each core site archives every generation in {archive_directory}. Give that directory its own volume.
 

@@ -220,6 +220,7 @@ class CoreSettingsService(SettingsSync):
         is_awaiting = self._context.node_id in fleet.site_ids and (
             len(self._fleet_status.get_known_nodes()) < len(fleet.node_ids)
         )
+        head = state.release.head if self._has_current_state() else 0  # An empty core may yet restore a backup.
         return messages.CoreSettings(
             self._get_newest_version(),
             encode_fleet(fleet),
@@ -228,7 +229,7 @@ class CoreSettingsService(SettingsSync):
             self._statements.nonce,
             max(report_time - asyncio.get_running_loop().time(), 0.0) if is_awaiting else 0.0,
             state.tower_registry.rehome_counts,
-            KeyCutoff(state.release.head if self._has_current_state() else None, self._context.get_unix_time_s()),
+            KeyCutoff(head or None, self._context.get_unix_time_s()),
         )
 
     async def _get_progress(self, peer: Peer, request: Empty) -> dict[str, NodeProgress]:

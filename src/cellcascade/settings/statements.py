@@ -59,7 +59,7 @@ class StatementService:
         is_unproven = peer.role is Role.OPERATOR and peer.node_id not in self._proven_ids
         is_guarded = method_name not in (GET_NONCE.name, WRITE_REVOCATIONS.name)
         if is_unproven and is_guarded and not self._has_confirmed_revocations():
-            raise RetryLaterError(REVOCATIONS_UNCONFIRMED)
+            raise RetryLaterError(f"{REVOCATIONS_UNCONFIRMED}. That also applies while it has no quorum of core nodes")
 
     async def _get_nonce(self, peer: Peer, request: Empty) -> str:
         return self.nonce

@@ -15,7 +15,7 @@ from cellcascade.link.rpc import RejectedError, RetryLaterError
 from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.record_file import read_record, write_record
 from tests.core.recovery.support import restore_disks
-from tests.core.support import CORE_IDS
+from tests.core.support import CORE_IDS, wait_until
 from tests.core.virtual_core import run_on_core
 
 BLOB_COUNT = 3 * MIN_REFS_PER_CALL
@@ -53,6 +53,7 @@ async def test_backup_with_many_blobs_is_restored_over_the_smallest_budget(core)
 @pytest.mark.parametrize("part_count", [2, 4, 6])
 @run_on_core()
 async def test_peer_that_restarts_between_parts_holds_and_pins_all_blobs(core, part_count):
+    await wait_until(lambda: core.services["east"].replica.snapshot.state.release.stored_lineages)  # The last commit.
     sender, peer, replica = core.nodes["east"], core.nodes["west"], core.services["east"].replica
     proposal = Proposal(replica.snapshot.record.version, frozenset(refs := write_blobs(replica.blobs.local)))
     await replica.blobs.pin_proposal(proposal)

@@ -6,19 +6,23 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from msgspec import convert
+from msgspec import convert, msgpack
 from msgspec.structs import replace
 
 from cellcascade.background.jobs import run_to_completion
 from cellcascade.cli.action_report import report_actions
 from cellcascade.config.learning import LearningSettings
+from cellcascade.core.validation.model_checks import validate_import
+from cellcascade.core.validation.recent_rows import LearningState, weight_equally
 from cellcascade.errors import InputError
 from cellcascade.lab.bench.quality.fleet import LearningFleet
 from cellcascade.model.format.files import read_model_pair, write_model_pair
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.format.schema_file import SchemaFile
+from cellcascade.model.onnx.combination import combine_heads
 from cellcascade.model.onnx.training import train_graph
 from cellcascade.model.publication import (
+    LoadedPair,
     calibrate_pair,
     declare_schema,
     ensure_compatible_schema,
@@ -29,7 +33,7 @@ from cellcascade.model.schema import OutputSpec, create_implicit_schema
 from cellcascade.model.serving import gate as gate_module
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import HeadSoftmax
-from cellcascade.model.spec import DecisionType, Gate, Head, LabelledRows
+from cellcascade.model.spec import DecisionType, Gate, Head, LabelledRows, ModelPair
 from cellcascade.model.training.action_costs import compare_costs, find_regression
 from cellcascade.model.training.distillation import attach_fallback_models
 from cellcascade.model.training.evaluation import PairAnswers
@@ -213,6 +217,29 @@ def test_publish_reports_the_calibration_rows_on_which_a_model_fails(tmp_path):
     rows = LabelledRows(np.uint8([1, 1, 0, 0]), np.float32([[1, 0, 0], [1, 1, 1]] * 2), np.zeros(4, np.uint8))
     fields, text = report_actions(import_graph(tmp_path, TWO_HEADS), mock.Mock(manifest=None), None, rows)
     assert fields["failed_row_counts"] == {"tower handoff": 1, "hub handoff": 1} and "fails on 1 calibration" in text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/one-head-fails-the-other.md")
+def test_index_inside_a_branch_fails_only_its_own_head(tmp_path):
+    branch = """offset = If(always) <then_branch = a () => (float[N, 2] p) { p = Gather(table, index) },
+        else_branch = b () => (float[N, 2] q) { q = Gather(table, index) }>"""
+    text = TWO_HEADS.replace("offset = Gather(table, index)", branch).replace(
+        "<int64[1] first", "<bool always = {1}, int64[1] first"
+    )
+    rows = LabelledRows(np.uint8([1]), np.float32([[1, 1, 9]]), np.uint8([0]))
+    assert mark_trainable_rows(import_graph(tmp_path, text).tower, rows).all()
+
+
+def test_decision_type_can_be_removed_only_on_purpose():
+    current, state = get_trained_pair(), LearningState()
+    state.add_round(1, weight_equally(draw_rows(2000)), current, 2000)
+    models = (combine_heads({HEADS[0]: model}, None) for model in (current.tower, current.hub))
+    arguments = ModelPair(*models, current.gates[:1]), current, msgpack.encode(state), SETTINGS
+    removed_types = LoadedPair(arguments[0], current.schema, {}).list_removed_types()
+    assert removed_types == (DecisionType.INTERFERENCE,)
+    validate_import(*arguments, removed_types=removed_types)
+    with pytest.raises(InputError, match="no interference output"):
+        validate_import(*arguments)
 
 
 def test_shorter_head_ignores_nan_in_the_other():

@@ -4,8 +4,8 @@ Found by a model testing releases. An import that committed just after a restart
 
 **Cause.** The stage was omitted if no machine was connected, which is also so before the first report and during an outage.
 
-**Fix.** An import waits until the site has run for two report intervals. A site that has seen a hub selects machines even if none is connected.
+**Fix.** An import waits until the site has run for two report intervals. A site that has seen a hub or a healthy generation selects machines even if none is connected.
 
-**Cost.** That wait. A site that starts during an outage of all hubs, and has no saved trial, still takes the fleet for idle.
+**Cost.** That wait.
 
 **Tests.** `tests/core/release/test_admission.py`.

@@ -5,7 +5,7 @@ the towers.
 
 **Cause.** The importer saw no open stage between the recovery and the repetition of the interrupted import.
 
-**Fix.** An import without `--skip-canary` waits while the core can repeat the interrupted one. A shadow run is refused while it cannot, because a
+**Fix.** An import without `--skip-canary` waits while the core can repeat the interrupted one. A shadow run is refused while that has waves, because a
 release has only one rollout.
 
 **Cost.** A `publish` that is interrupted in those seconds is not queued.

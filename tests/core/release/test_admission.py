@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from cellcascade.core.recovery.pending_imports import PendingImports
+from cellcascade.core.release.releaser import TRIAL_FILE
 from cellcascade.generation.operator_messages import END_SHADOW, PROMOTE, EndShadowRequest, PromoteRequest, RolloutPlan
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import Peer, RejectedError
@@ -159,15 +160,15 @@ async def test_repeated_request_is_in_the_audit_log(core):
     assert list_commands(core, "promote") == list_commands(core, "rollback --shadow") == ["succeeded"] * 2
 
 
-@pytest.mark.parametrize("fault", ["restart of the core", "outage of the hubs"])
+@pytest.mark.parametrize("fault", ["restart of the core", "outage of the hubs", "both"])
 @run_on_core()
 async def test_import_before_the_first_report_has_a_hubs_stage(core, fault):
     fleet = await start_fleet(core)
     fleet.disconnected_ids = set(MACHINE_IDS)
-    if fault == "restart of the core":
-        for site_id in SITE_IDS:
-            core.nodes[site_id].restart()
-    else:
+    for site_id in () if fault == "outage of the hubs" else SITE_IDS:
+        core.nodes[site_id].disk.delete_file(TRIAL_FILE)
+        core.nodes[site_id].restart()
+    if fault != "restart of the core":
         await asyncio.sleep(30)
     command = asyncio.create_task(core.client.publish_models(build_pair(1)))
     await wait_until(lambda: list_commands(core, "publish").count("started") == 2)

@@ -116,10 +116,10 @@ def check_command(state: CoreState, fleet: Fleet, command: Command) -> None:
         raise InputError("a later `rollback` or `publish` has ended the import that the core was repeating")
     if request.promoted_shadow and request.promoted_shadow != state.release.get_shadow():
         raise InputError(f"a later command has ended the shadow run of generation {request.promoted_shadow}")
-    if request.plan and request.plan.is_shadow and state.interrupted_import:  # A release has only one rollout.
+    if request.plan and request.plan.is_shadow and state.release.get_rollout(state.interrupted_import):
         raise InputError(
-            f"the trial of generation {state.interrupted_import} has yet to start again; "
-            "start the shadow run after it, or end it with `rollback`"
+            f"the waves of generation {state.interrupted_import} have yet to start again, and a shadow run would "
+            "replace them; wait for them, or publish that import again"
         )
 
 

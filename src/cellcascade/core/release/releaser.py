@@ -240,6 +240,8 @@ class Releaser:
         reports = self._status.get_connected_nodes()
         has_connected_hub = any(machine_id in reports for machine_id in fleet.machines_by_id)
         self._has_seen_hub |= has_connected_hub or bool(self._saved_history and self._saved_history.member_ids)
+        # Only reports make a generation healthy, so a site that starts during an outage knows of the hubs too.
+        self._has_seen_hub = self._has_seen_hub or any(item.verdict == "healthy" for item in base.state.history)
         if self._has_seen_hub and not has_connected_hub:
             self._blind_until_s = now_s + MIN_OBSERVED_INTERVAL_COUNT * fleet.telemetry.report_interval_s
         if trial is None:

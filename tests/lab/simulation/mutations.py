@@ -12,6 +12,7 @@ from cellcascade.core.quorum.client import QuorumClient
 from cellcascade.core.quorum.writer import QuorumWriter
 from cellcascade.core.recovery import adoption, merge, survey
 from cellcascade.core.recovery.coordinator import RecoveryCoordinator
+from cellcascade.core.recovery.field_rules import Rule
 from cellcascade.core.recovery.survey import Survey
 from cellcascade.core.release import importer
 from cellcascade.core.store.checkpoint import CheckpointFile
@@ -192,7 +193,7 @@ async def commit_revocations(client, version):
 
 def remove_revocation_merge(monkeypatch):
     """A recovery keeps the revocations version of the core's own disks."""
-    monkeypatch.setattr(merge, "COMMAND_FIELDS", tuple(set(merge.COMMAND_FIELDS) - {"revocations_version"}))
+    monkeypatch.setattr(merge, "RELEASE_RULES", merge.RELEASE_RULES | {"revocations_version": Rule.EPOCH})
     monkeypatch.setattr(Survey, "has_missed_records", lambda self: self.records.promise > self._state.promise)
     monkeypatch.setattr(SimulatedOperator, "run_random_command", SimulatedOperator._revoke_key)
     select_faults(monkeypatch, site_faults.restore_core_images, hub_count=1)

@@ -120,3 +120,16 @@ def test_policed_rate_expires_without_traffic():
     assert monitor.policed_bytes_per_s == 10
     monitor.settle_exchanges(101)
     assert monitor.policed_bytes_per_s == math.inf
+
+
+def test_manifest_uses_the_share_of_transfers_on_a_full_link():
+    link, sizes_bytes = create_small_link(tower_budget_mbps=0.07), []
+    link.apply_load(200, 80)
+
+    async def read_manifest():
+        method = dataclasses.replace(_TRANSFER, priority=Priority.CONTROL)
+        sizes_bytes.append(len(await link.tower.link.call_method("hub-0-a", method, (b"", 10_000))))
+
+    link.tower.main_process.call_soon(lambda: asyncio.ensure_future(read_manifest()))
+    link.apply_load(200, 25)
+    assert sizes_bytes == [10_000]

@@ -145,17 +145,22 @@ class CallScheduler:
                 frame, response_bytes = attempt.encode_next_frame(
                     scheduler.get_transfer_payload_bytes(), scheduler.get_max_backlog_bytes(now_s)
                 )
-                is_control = traffic_class is TrafficClass.CONTROL
+                is_control = call.traffic_class is TrafficClass.CONTROL
                 if is_control and not scheduler.has_control_capacity(machine, len(frame) + response_bytes, now_s):
                     is_blocked = not (attempt.in_flight or scheduler.is_hub_reachable(now_s))
                     call.blocked_since_s = min(call.blocked_since_s, now_s) if is_blocked else math.inf
                     self._check_timeout(call, call.blocked_since_s, "is still silent", now_s)
                     return now_s + EXPIRY_INTERVAL_S
-                if (budget_wait_s := scheduler.compute_wait_s(traffic_class, len(frame), response_bytes, now_s)) > 0:
+                waits_s = {
+                    key: max(scheduler.compute_wait_s(key, len(frame), response_bytes, now_s), 0.0)
+                    for key in _list_paying_classes(call, attempt)
+                }
+                traffic_class = min(waits_s, key=waits_s.__getitem__)
+                if (budget_wait_s := waits_s[traffic_class]) > 0:
                     send_s = now_s + max(budget_wait_s, SEND_AHEAD_S / 2)
                     if is_control:
                         scheduler.control_blocked_s = now_s
-                        blocked_classes.add(traffic_class)
+                        blocked_classes.update(waits_s)
             if send_s > now_s:
                 if call.is_sync:
                     blocked_classes.add(traffic_class)
@@ -188,6 +193,12 @@ class CallScheduler:
         self.is_run_needed |= attempt.result is not None or attempt.kind is not kind
         if kind in (RequestKind.PUSH, RequestKind.PULL):
             exchange.record_delay()
+
+
+def _list_paying_classes(call: ScheduledCall, attempt: OutgoingCall) -> tuple[TrafficClass, ...]:
+    """The long response to a control call, such as a rollback's manifest, may also use the share of transfers."""
+    is_borrowing = not call.is_sync and attempt.kind is RequestKind.PULL
+    return (call.traffic_class, TrafficClass.SYNC) if is_borrowing else (call.traffic_class,)
 
 
 def _allocate_call_id(session: TowerSession, slot: int) -> int:

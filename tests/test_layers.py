@@ -33,6 +33,7 @@ ROLE_LAYERS = {
             "revocation_service",
             "confirmed_versions",
             "format_gate",
+            "operator_gate",
         },
         {"recovery"},
         {"quorum"},

@@ -27,4 +27,4 @@ After the loss of two or more tables, a repeated offer waits for the core, and a
 ## Test
 
 `test_rebuilt_hub_refuses_no_delta_that_it_may_have_acknowledged`, which replaces a test that expected the refusal, and `test_rebuilt_hub_repeats_a_refusal_that_the_core_knows`.
-An expected failure follows each.
+An expected failure follows each. The core's recovery tests sent first offers without incarnations, as only a restarted tower does, and now ask for them first.

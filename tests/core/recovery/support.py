@@ -7,8 +7,9 @@ import pytest
 
 from cellcascade.admin.core_client import UnconfirmedError
 from cellcascade.delta.patch import apply_patch
-from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
+from cellcascade.delta.upload import LIST_INCARNATIONS, UPLOAD_DELTA, DeltaHeader
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
+from cellcascade.link.rpc import Empty
 from cellcascade.link.upload import UploadChunk
 from cellcascade.model.format.tensors import get_trainable_vector
 from cellcascade.storage.blob_ref import compute_blob_ref
@@ -52,11 +53,17 @@ async def commit_unconfirmed(command):
         await command
 
 
-async def upload_delta(core, delta, machine_id="m0"):
+async def send_first_offer(core, delta, machine_id):
+    """Like a tower, first ask for the incarnations, which prove that the hub has lost no verdict on `delta`."""
     tower_id, data = delta.id.tower_id, msgspec.msgpack.encode(delta)
     tower = core.nodes.get(tower_id) or core.network.add_node(tower_id, run_idle_node)
-    chunk = UploadChunk(DeltaHeader(delta.id, delta.content.base_generation, compute_blob_ref(data)), 0, data)
-    progress = await tower.call_method(machine_id, UPLOAD_DELTA, chunk)
+    incarnations = (await tower.call_method(machine_id, LIST_INCARNATIONS, Empty())).incarnations
+    header = DeltaHeader(delta.id, delta.content.base_generation, compute_blob_ref(data), incarnations)
+    return await tower.call_method(machine_id, UPLOAD_DELTA, UploadChunk(header, 0, data))
+
+
+async def upload_delta(core, delta, machine_id="m0"):
+    progress = await send_first_offer(core, delta, machine_id)
     assert (progress.next_offset, progress.result) == (None, None)
 
 

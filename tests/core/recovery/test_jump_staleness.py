@@ -2,19 +2,15 @@
 
 import asyncio
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from cellcascade.delta.records import RefusalReason
-from cellcascade.delta.upload import UPLOAD_DELTA, DeltaHeader
 from cellcascade.lab.simulation.daemons import run_simulated_hub
-from cellcascade.link.upload import UploadChunk
-from cellcascade.storage.blob_ref import compute_blob_ref
-from tests.core.recovery.support import disconnect_machines, find_generation, restore_disks
+from tests.core.recovery.support import disconnect_machines, find_generation, restore_disks, send_first_offer
 from tests.core.recovery.test_reboot import reboot_core
 from tests.core.support import MACHINE_IDS, build_batch, build_delta, wait_until
-from tests.core.virtual_core import run_idle_node, run_on_core
+from tests.core.virtual_core import run_on_core
 
 
 async def commit_round(core, hub_id="hub", machine_id="m0"):
@@ -29,9 +25,7 @@ async def offer_delta(core, machine_id, base, sequence):
     """Return the delta, and the reason of its refusal or None."""
     delta = build_delta(sequence)
     delta = replace(delta, content=replace(delta.content, base_generation=base))
-    tower, data = core.nodes.get("t0") or core.network.add_node("t0", run_idle_node), msgspec.msgpack.encode(delta)
-    chunk = UploadChunk(DeltaHeader(delta.id, base, compute_blob_ref(data)), 0, data)
-    return delta, (await tower.call_method(machine_id, UPLOAD_DELTA, chunk)).result
+    return delta, (await send_first_offer(core, delta, machine_id)).result
 
 
 @pytest.mark.parametrize("jump_indices", [{1}, {3}, {2, 3}, {0, 1, 2, 3}], ids=str)

@@ -181,9 +181,9 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     command_times_ms: tuple[tuple[str, int], ...] = ()
     """For each subject but the pins, the Unix time of the last command. It exceeds that of the replaced command."""
     skipped_ranges: tuple[tuple[int, int], ...] = ()
-    """For the last randomly drawn epochs: the highest number that the recovery knew, and the epoch.
+    """For the last randomly drawn epochs: the first number that the recovery skipped, and the epoch.
 
-    An epoch between the two may have run earlier or later, so sequences do not order their commands.
+    A skipped epoch may have run earlier or later, so sequences do not order their commands.
     """
 
     def get_rollout(self, generation: int | None) -> Rollout | None:

@@ -62,19 +62,20 @@ async def test_tower_serves_from_the_watermarks_of_its_hub_while_the_core_waits_
     core.network.fleet = replace(core.network.fleet, towers=towers)
     for node in core.nodes.values():
         node.reload_fleet()
-    for machine_id in ("m0", "m1"):
+    for machine_id in ("m0", "m1", "m2"):
         core.nodes[machine_id].has_persistent_watermark = True
     core.network.add_node("t0", lambda node: SimulatedTower(node, mock.Mock(), 0).run())
     await core.client.publish_models(build_pair(1), True, True)
     await asyncio.sleep(10)
     core.events.clear()
     cut_power(core, (*CORE_IDS, "m0", "m1", "t0"), ("m2", *OTHER_MACHINE_IDS))
+    await asyncio.sleep(20)
+    assert not core.list_events("generation_activated")  # One of the two machines may have booted from a snapshot.
+    core.nodes["m2"].restart()
 
     await wait_until(lambda: core.list_events("generation_activated"), timeout_s=20)
     assert core.list_events("generation_activated")[0]["generation"] == 2
-    await wait_until(
-        lambda: any("waiting for hub, other" in str(core.nodes[key].context.conditions) for key in CORE_IDS)
-    )
+    await wait_until(lambda: any("waiting for other" in str(core.nodes[key].context.conditions) for key in CORE_IDS))
 
 
 async def reboot_core(core):

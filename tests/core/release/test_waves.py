@@ -101,9 +101,7 @@ async def test_small_wave_is_not_outvoted_by_held_canaries(core):
     weak_ids = [min(region - fleet.towers_by_generation[2]) for region in (WEST, EAST, NORTH)]
     fleet.get_behavior = lambda tower_id, content: WEAK if content == 2 and tower_id in weak_ids else HEALTHY
     await core.client.promote_import(f"id={','.join(weak_ids)}")
-    assert (await wait_for_verdict(core)).reason.startswith(
-        f"in the wave id={','.join(weak_ids)}, on 3 of 3 towers, the low-confidence share"
-    )
+    assert (await wait_for_verdict(core)).reason.startswith("on 3 of 3 towers, the low-confidence share")
 
 
 @run_on_regions
@@ -285,8 +283,8 @@ async def test_only_tower_of_the_last_wave_decides_nothing(core, selector, fault
 @pytest.mark.parametrize(
     ("weak_ids", "results", "reason"),
     [
-        (EAST, ["passed", "failed"], "in the wave region=east, on 10 of 10 towers"),
-        (NORTH, ["passed", "passed", "failed"], "in the wave of all other towers, on 10 of 10 towers"),
+        (EAST, ["passed", "failed"], "(in the wave region=east)"),
+        (NORTH, ["passed", "passed", "failed"], "(in the wave of all other towers)"),
     ],
 )
 @run_on_regions
@@ -297,7 +295,7 @@ async def test_record_keeps_every_wave_and_names_the_failed_one(core, weak_ids, 
 
     record = await wait_for_verdict(core)
 
-    assert [wave.result for wave in record.waves] == results and record.reason.startswith(reason)
+    assert [wave.result for wave in record.waves] == results and record.reason.endswith(reason)
 
 
 @run_on_regions

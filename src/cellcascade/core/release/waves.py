@@ -112,7 +112,7 @@ def record_failed_wave(state: CoreState, number: int, index: int | None) -> Core
         return state
     waves, name = list(record.waves), describe_wave(record.waves[index].selector)
     waves[index] = replace(waves[index], result="failed")
-    reason = record.reason if len(waves) == 1 or name in record.reason else f"in {name}, {record.reason}"
+    reason = record.reason if len(waves) == 1 or name in record.reason else f"{record.reason} (in {name})"
     return state.update_record(number, waves=tuple(waves), reason=reason)
 
 

@@ -146,7 +146,7 @@ class CoreSettingsService(SettingsSync):
     async def _handle_offer(self, peer: Peer, package: Package) -> Empty:
         """Revocations apply first, so that a full disk does not delay them."""
         self._check_caller(peer)
-        settings = await asyncio.to_thread(self._store.verify_package, package)
+        settings = await self._apply_revocations(package)
         if settings.scope != (hub_id := self._context.fleet.get_hub(peer.node_id).id):
             raise RejectedError(f"{peer.node_id} offered the settings of {settings.scope}; expected {hub_id}")
         await self._adopt_trust(settings)
@@ -174,7 +174,8 @@ class CoreSettingsService(SettingsSync):
                 f"a hub has settings version {version}, and this node {own_version}; run `cellcascade fleet push`"
             )
         self._context.set_condition("settings_outdated", explanation)
-        await self._confirmed_versions.save_versions(version)
+        async with self._install_lock:
+            await self._confirmed_versions.save_versions(version)
 
     async def _install_package(self, package: Package, settings: Settings) -> None:
         if settings.hub_id is None:

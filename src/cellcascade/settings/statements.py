@@ -67,9 +67,11 @@ class StatementService:
     async def _write_statement(self, peer: Peer, package: Package) -> Empty:
         directory = self._store.credentials.directory
         statement = verify_statement(package, self._store.credentials.ca_path.read_bytes())
+        if has_changed := self._store.apply_revocations(statement):
+            self._package, self._informed_ids = package, set()
         async with self._lock:
-            if await self._store.adopt_revocations(statement):
-                self._package, self._informed_ids = package, set()
+            await self._store.save_changes()
+            if has_changed:
                 with contextlib.suppress(OSError):  # The store reports `settings_not_stored`.
                     await asyncio.to_thread(lambda: write_record(FileDisk(directory), STATEMENT_FILE, package))
         if self.nonce in statement.nonces:

@@ -161,18 +161,18 @@ class SettingsStore:
 
     async def adopt_trust(self, settings: Settings) -> None:
         """Apply the revocations and keys of the verified `settings`, which may be those of another scope."""
-        self._revocations = self._revocations.merge_source(settings)
+        self.apply_revocations(settings)
         if self._trust_settings is None or settings.version >= self._trust_settings.version:
             self._trust_settings = settings
         await self._save_state()
         self.restore_revocations(settings)
 
-    async def adopt_revocations(self, source: RevocationSource) -> bool:
-        """Return whether `source` has added any."""
+    def apply_revocations(self, source: RevocationSource) -> bool:
+        """Return whether the verified `source` has added any. This may run during a write; the next one stores them."""
         previous, self._revocations = self._revocations, self._revocations.merge_source(source)
-        self._update_context()
-        await self._save_state()
-        return self._revocations != previous
+        if has_changed := self._revocations is not previous:
+            self._set_fleet(self._context.fleet)
+        return has_changed
 
     def restore_revocations(self, settings: Settings) -> None:
         """Apply the revocations of `settings`, which this node has stored."""
@@ -279,13 +279,7 @@ class SettingsStore:
         except InputError as error:
             self._apply_revert(str(error))
             return
-        merged = replace(
-            fleet,
-            revoked_certificates=self._revocations.revoked_certificates,
-            retired_authorities=self._revocations.retired_authorities,
-        )
-        if merged != context.fleet:  # Components recompute their plans for each new object.
-            context.set_fleet(merged)
+        self._set_fleet(fleet)
         context.key_cutoffs = self._newest.key_cutoffs if self._newest else {}
         context.has_reverted_settings = self._is_reverted and self._file_fleet.settings_version < self.get_version()
         is_outdated = self.role is Role.CORE and self._signed_version > max(fleet.settings_version, self.get_version())
@@ -295,6 +289,15 @@ class SettingsStore:
             self._signed_version, self._file_fleet.settings_version if self.role is Role.CORE else 0
         )
         self.update_conditions()
+
+    def _set_fleet(self, fleet: Fleet) -> None:
+        merged = replace(
+            fleet,
+            revoked_certificates=self._revocations.revoked_certificates,
+            retired_authorities=self._revocations.retired_authorities,
+        )
+        if merged != self._context.fleet:  # Components recompute their plans for each new object.
+            self._context.set_fleet(merged)
 
     def update_conditions(self) -> None:
         context, listener = self._context, _describe_listener(self._context)

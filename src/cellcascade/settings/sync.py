@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import math
+from concurrent.futures import ThreadPoolExecutor
 
 from cellcascade.config.fleet import Role
 from cellcascade.errors import InputError
@@ -38,10 +39,15 @@ PARENT_LAG_TRIAL_SHARE = 0.25
 """A tower gives its parent this share of `settings_trial_s` to supply a version that a machine has offered."""
 DIALED_ROLES = {Role.TOWER: {Role.HUB}, Role.HUB: {Role.HUB, Role.CORE}, Role.CORE: {Role.CORE}}
 """By a node's role, the roles that it calls. Their incoming calls prove nothing about its own routes."""
+_VERIFIER_THREAD = ThreadPoolExecutor(1)
+"""A hung disk can occupy every thread of the default executor."""
 
 
 class SettingsSync:
-    """The whole component of a tower or a hub machine. A tower has an empty `router`."""
+    """The whole component of a tower or a hub machine. A tower has an empty `router`.
+
+    Invariant: no revocation waits for a write. Each write holds `_install_lock`, and revocations apply outside of it.
+    """
 
     def __init__(self, context: NodeContext, transport: Transport, router: Router, store: SettingsStore) -> None:
         self._context = context
@@ -71,6 +77,7 @@ class SettingsSync:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_trials())
             tasks.create_task(self._poll_sources())
+            tasks.create_task(self._poll_revocations())
 
     def _get_interval_s(self) -> float:
         return POLL_INTERVAL_COUNT * min(self._context.fleet.distribution.poll_interval_s, 1.0)
@@ -169,6 +176,20 @@ class SettingsSync:
             )
             context.set_condition(FETCH_CONDITION, next(problems, None))
 
+    async def _poll_revocations(self) -> None:
+        """Fetch newer revocations while a write blocks `_poll_sources`."""
+        applied_version = 0
+        for poll_index in itertools.count():
+            await asyncio.sleep(self._get_interval_s())
+            if not (self._install_lock.locked() and (source_ids := self._list_source_ids())):
+                continue
+            source_id, scope = source_ids[poll_index % len(source_ids)], self._store.get_scope()
+            with contextlib.suppress(*SYNC_ERRORS):  # `_poll_sources` reports a failure that persists.
+                versions = await self._request_versions(source_id)
+                if versions.get(scope, 0) > max(applied_version, self._store.get_version()):
+                    package = await read_large_response(self._transport, source_id, READ_SETTINGS, scope)
+                    applied_version = (await self._apply_revocations(package)).version
+
     async def _maintain_store(self) -> None:
         if self._store.has_unsaved_changes():
             async with self._install_lock:
@@ -181,11 +202,14 @@ class SettingsSync:
         )
         return VersionQuery(store.get_version() if is_idle_hub and not context.has_unfolded_deltas() else None)
 
+    async def _request_versions(self, source_id: str) -> dict[str, int]:
+        timeout_s = self._context.fleet.distribution.poll_timeout_s * 2
+        return await self._transport.call_method(source_id, LIST_SETTINGS, self._build_query(), timeout_s)
+
     async def _poll_source(self, source_id: str) -> None:
         send_time = asyncio.get_running_loop().time()
-        timeout_s = self._context.fleet.distribution.poll_timeout_s * 2
         try:
-            versions = await self._transport.call_method(source_id, LIST_SETTINGS, self._build_query(), timeout_s)
+            versions = await self._request_versions(source_id)
         except CallError:  # Other components report an unreachable peer.
             return
         self._answer_times[source_id] = send_time
@@ -218,8 +242,16 @@ class SettingsSync:
     def _is_site_of_hub(self, source_id: str) -> bool:
         return self._store.role is Role.HUB and source_id in self._context.fleet.site_ids
 
+    async def _apply_revocations(self, package: Package) -> Settings:
+        """Verify `package`, apply its revocations if it is newer than the installed one, and return its settings."""
+        loop = asyncio.get_running_loop()
+        settings = await loop.run_in_executor(_VERIFIER_THREAD, self._store.verify_package, package)
+        if settings.version > self._get_version(settings.scope):
+            self._store.apply_revocations(settings)
+        return settings
+
     async def _accept_package(self, package: Package) -> None:
-        settings = await asyncio.to_thread(self._store.verify_package, package)
+        settings = await self._apply_revocations(package)
         async with self._install_lock:
             if settings.version > self._get_version(settings.scope):
                 await self._install_package(package, settings)

@@ -93,18 +93,7 @@ def exclude_hubs(
     as_json: JsonOption = False,
 ) -> None:
     """Let a core that has no quorum of hubs continue without these. It reads their records when they return."""
-
-    async def wait_for_recovery(client: "CoreClient") -> RecoveryStatus:
-        if not (status := await client.call_leader(EXCLUDE_HUBS, Exclusion(hubs))).is_recovering:
-            raise InputError("the core is not waiting for any hub; nothing was excluded")
-        for _ in range(RECOVERY_POLL_COUNT):
-            if status.awaited_hub_ids or not status.is_recovering:
-                break
-            await asyncio.sleep(RECOVERY_POLL_INTERVAL_S)
-            status = await client.call_leader(EXCLUDE_HUBS, Exclusion([]))
-        return status
-
-    status = call_core(fleet, credentials, wait_for_recovery)
+    status = call_core(fleet, credentials, lambda client: recover_without_hubs(client, hubs))
     if status.awaited_hub_ids:
         text = f"The core still waits for {_format_list(status.awaited_hub_ids)}."
     elif status.is_recovering:
@@ -114,7 +103,23 @@ def exclude_hubs(
             f"The core has recovered without {_format_list(hubs)}. Commands and generations that only those hubs "
             "store are missing until they return, and the other hubs hold their older deltas until then."
         )
-    print_result(as_json, status, text)
+    print_result(as_json, {"is_recovering": status.is_recovering, "awaited_hub_ids": status.awaited_hub_ids}, text)
+
+
+async def recover_without_hubs(client: "CoreClient", hub_ids: list[str]) -> RecoveryStatus:
+    """Only a new epoch proves a recovery. Until then, repeat the exclusion, which a leader holds only in memory."""
+    first = status = await client.call_leader(EXCLUDE_HUBS, Exclusion(hub_ids))
+    for _ in range(RECOVERY_POLL_COUNT):
+        if status.awaited_hub_ids or not status.is_recovering:
+            break
+        await asyncio.sleep(RECOVERY_POLL_INTERVAL_S)
+        status = await client.call_leader(EXCLUDE_HUBS, Exclusion([]))
+        if status.epoch == first.epoch and (status.awaited_hub_ids or not status.is_recovering):
+            status = await client.call_leader(EXCLUDE_HUBS, Exclusion(hub_ids))
+    has_new_epoch = first.is_recovering and (status.epoch is None or status.epoch != first.epoch)
+    if not (status.is_recovering or has_new_epoch):
+        raise InputError("the core is not waiting for any hub; nothing was excluded")
+    return status
 
 
 def _format_list(items: list[int] | list[str]) -> str:

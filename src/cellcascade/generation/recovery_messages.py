@@ -39,6 +39,8 @@ class FirstImport(msgspec.Struct, frozen=True):
 class RecoveryStatus(msgspec.Struct, frozen=True):
     is_recovering: bool
     awaited_hub_ids: list[str]
+    epoch: int | None = None
+    """The core's `min_generation`, which each recovery raises. Release 0.5.0 sends none."""
 
 
 class ArchivedBranch(msgspec.Struct, frozen=True):

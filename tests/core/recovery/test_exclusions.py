@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from cellcascade.cli.recovery import recover_without_hubs
 from cellcascade.core.recovery.hub_recovery import HubRecovery
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
@@ -75,6 +76,26 @@ async def test_exclusion_lets_a_running_core_without_a_write_quorum_confirm_comm
     disconnect_machines(core, [])
     await wait_until(lambda: core.get_snapshot().state.release.hub_sets == (("hub", "other", "third"),))
     await wait_until(lambda: not core.nodes["east"].context.conditions)
+
+
+@pytest.mark.parametrize("core_ids", [("east",), CORE_IDS], ids=["restart", "failover"])
+def test_command_repeats_an_exclusion_that_its_leader_has_lost(core_ids):
+    @run_on_core(run_simulated_hub, core_ids=core_ids, hub_ids=("hub", "other", "third"))
+    async def run_test(core):
+        disconnect_machines(core, [f"m{index}" for index in range(3, 9)])
+        await commit_unconfirmed(core.client.set_paused(True))
+        leader = core.nodes[await core.get_leader_id()]
+        command = asyncio.create_task(recover_without_hubs(core.client, ["other", "third"]))
+        await wait_until(lambda: any(item["command"] == "exclude" for item in core.list_events("operator_command")))
+        assert core.get_snapshot().state.min_generation == 1
+        leader.restart() if len(core_ids) == 1 else leader.process.kill()
+
+        assert not (await command).is_recovering
+
+        assert (await core.get_release()).hub_sets == (("hub",),)
+        await core.client.set_paused(False)
+
+    run_test()
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)

@@ -338,9 +338,10 @@ class RecoveryCoordinator:
             raise InputError(f"the fleet has no hub {', '.join(unknown_ids)}")
         is_blocked = exclusion.hub_ids and self._writer.describe_missing_quorum()
         if not (self.is_outdated() or is_blocked or self._is_recovery_due(base, survey)):
-            return RecoveryStatus(False, [])
+            return RecoveryStatus(False, [], base.state.min_generation)
         if new_ids := sorted(set(exclusion.hub_ids) - self._excluded_ids):
             self._excluded_ids.update(new_ids)
             log_command(self._context.log, peer.node_id, "exclude", hubs=new_ids)
         survey = self._build_survey(base, self._client.answers)
-        return RecoveryStatus(True, [] if survey.is_sufficient(survey.coverage) else survey.list_awaited_hubs())
+        awaited_ids = [] if survey.is_sufficient(survey.coverage) else survey.list_awaited_hubs()
+        return RecoveryStatus(True, awaited_ids, base.state.min_generation)

@@ -1,5 +1,6 @@
 """Trains the hub model on the core's recent rows (journal/hub-model-training.md)."""
 
+import contextlib
 import functools
 import math
 import threading
@@ -12,6 +13,7 @@ from numpy.typing import NDArray
 
 from cellcascade.background.jobs import run_to_completion
 from cellcascade.config.learning import LearningSettings
+from cellcascade.core.validation.child_process import limit_child_time
 from cellcascade.core.validation.model_cost import count_dense_weights
 from cellcascade.core.validation.recent_rows import WeightedRows
 from cellcascade.delta.codec import encode_update
@@ -35,10 +37,16 @@ _MIN_STEP_COUNT = 16
 _STEPS_TIMES_WEIGHTS_PER_S = 10**8
 """A core's typical speed. The steps of one such second always run, so a small model's update depends on no clock."""
 _TIME_LIMIT_PERIOD_SHARE = 1 / 8
+_PLUGIN_GRACE_S = 120.0
+"""A plug-in that runs this much longer than the time limit counts as blocked."""
 _THREADS_PER_OVERLAPPED_STEP = 2
 _MIN_LARGE_WEIGHT_COUNT = 1 << 23
 _DENSE_OPERATORS = {"Add", "Gelu", "Gemm", "Identity", "LayerNormalization", "MatMul", "Relu", "Sigmoid", "Tanh"}
 """A graph of these answers every valid row."""
+
+
+def has_trainer_plugin(hub: Model, settings: LearningSettings) -> bool:
+    return settings.hub_trainer is not None and hub.spec.kind != "mlp"
 
 
 def train_hub_model(
@@ -81,11 +89,12 @@ def train_hub_model(
     timely_step_count = max(limit_s * thread_count * _STEPS_TIMES_WEIGHTS_PER_S / weight_count, min_step_count)
     expected_row_count = min(timely_step_count, max_step_count) * settings.batch_rows
     learning_rate = settings.learning_rate * min(_FULL_RATE_DRAWS_PER_NEW_ROW * new_row_count / expected_row_count, 1)
-    trainer = select_trainer(hub, settings.hub_trainer)
-    if is_large := settings.hub_trainer is None and weight_count >= _MIN_LARGE_WEIGHT_COUNT:
-        trainer = functools.partial(train_graph, raises_rates=True) if hub.spec.kind == "onnx" else trainer
-        trainer = functools.partial(_overlap_steps, trainer, math.ceil(thread_count / _THREADS_PER_OVERLAPPED_STEP))
-    update = run_to_completion(compute_update(hub, trainer, batches, learning_rate))
+    with limit_child_time(limit_s + _PLUGIN_GRACE_S) if has_trainer_plugin(hub, settings) else contextlib.nullcontext():
+        trainer = select_trainer(hub, settings.hub_trainer)
+        if is_large := settings.hub_trainer is None and weight_count >= _MIN_LARGE_WEIGHT_COUNT:
+            trainer = functools.partial(train_graph, raises_rates=True) if hub.spec.kind == "onnx" else trainer
+            trainer = functools.partial(_overlap_steps, trainer, math.ceil(thread_count / _THREADS_PER_OVERLAPPED_STEP))
+        update = run_to_completion(compute_update(hub, trainer, batches, learning_rate))
     if hub.spec.kind == "mlp":
         update += math.expm1(-_WEIGHT_DECAY * learning_rate * step_count) * get_trainable_vector(hub)
     if not is_large:  # No fixed norm suits every scale of weights. The step search still tests the update.

@@ -4,15 +4,17 @@ In a thread, the work on thousands of samples would also take the GIL at each sy
 (journal/core-load.md).
 """
 
+import contextlib
 import copyreg
 import functools
+import math
 import os
 import pickle
 import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, BinaryIO, TypeVar, cast
 
@@ -30,6 +32,7 @@ ResultT = TypeVar("ResultT")
 
 _MAX_CRASH_COUNT = 2
 _MAX_THREAD_COUNT = 16
+_MAX_ALARM_S = 2**31 - 1
 _KILL_RETRY_DELAYS_S = (1.0, 2.0, 4.0, 8.0)
 """SIGKILL usually means that the machine is short of memory, which other processes may have caused."""
 
@@ -62,12 +65,27 @@ def run_in_child(blobs: BlobStore, function: Callable[..., ResultT], *arguments:
                 return cast(ResultT, result)
         if code == os.EX_IOERR:  # The models are not at fault, so the caller repeats the work later.
             raise OSError("the process that evaluates the models could not write its result")
+        if code == -signal.SIGALRM:  # Another attempt would delay the round by the same time.
+            raise ChildProcessError("the process that evaluates the models exceeded its time limit")
         if code == -signal.SIGKILL and delays_s:
             time.sleep(delays_s.pop(0))
         else:
             crash_count += 1
     cause = f"signal {-code}" if code < 0 else f"exit status {code}"
     raise ChildProcessError(f"the process that evaluates the models ended with {cause}")
+
+
+@contextlib.contextmanager
+def limit_child_time(timeout_s: float) -> Iterator[None]:
+    """In a child, have the kernel end the process after `timeout_s`, even if the block holds the GIL."""
+    if batch_process.current is None:
+        yield
+        return
+    signal.alarm(math.ceil(min(timeout_s, _MAX_ALARM_S)))
+    try:
+        yield
+    finally:
+        signal.alarm(0)
 
 
 def _replace_content(file: BinaryIO, value: object, reducers: dict[type, Callable[[Any], Any]]) -> None:
@@ -105,3 +123,4 @@ if __name__ == "__main__":
     batch_process.current = batch_process.BatchProcess(min(max(int(count_cores()) - 1, 1), _MAX_THREAD_COUNT))
     with open(0, "r+b", buffering=0) as standard_input:
         _serve_request(standard_input)
+    os._exit(0)  # A normal exit would wait for any thread that a plug-in has left.

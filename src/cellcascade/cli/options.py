@@ -59,7 +59,8 @@ def open_operator_credentials(fleet: Fleet, fleet_path: Path, directory: Path | 
             raise
         raise UnreachableError(
             f"{error}. A core node also does this if the credentials in {credentials.directory} predate "
-            "`fleet rotate ca` or belong to another deployment; if so, get them again"
+            "`fleet rotate ca` or belong to another deployment; if so, get them again. If the node itself was restored "
+            "from before that rotation, copy credentials/ID from the deployment directory to it, ca.pem included"
         ) from error
 
 

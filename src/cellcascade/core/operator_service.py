@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from cellcascade.core.audit import log_command
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.release.admission import Admission, Command, Operator, has_served
-from cellcascade.core.release.branch_limit import find_branch_state
+from cellcascade.core.release.branch_limit import ArchiveSearch, find_branch_state
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.rollback import (
     StoredGeneration,
@@ -62,7 +62,7 @@ class OperatorService:
         self._keyring = keyring
         self._admission = Admission(context, replica)
         self._rollback_lock = asyncio.Lock()
-        self._archive_search_lock = asyncio.Lock()
+        self._archive_search = ArchiveSearch()
         self._rollback_errors: dict[str, list[str]] = {}
         """The errors of the slow attempts of the last request that had one, by its ID."""
         router.add_handler(messages.GET_STATUS, self._handle_status)
@@ -229,5 +229,5 @@ class OperatorService:
                 if entry.id == delta_id:
                     is_summed = index < len(receipt.entries)
                     return messages.DeltaReport("folded" if is_summed else "lost", number, entry, entry.machine_ids)
-        state = await find_branch_state(self._context, self._replica, snapshot, delta_id, self._archive_search_lock)
+        state = await find_branch_state(self._context, self._replica, snapshot, delta_id, self._archive_search)
         return messages.DeltaReport(state)

@@ -126,3 +126,18 @@ async def test_repeated_lookups_start_no_second_search_of_a_slow_archive(core, m
 
     assert await lookups == [["archived"]] * 4
     assert search_count == 1
+
+
+@run_on_core(core_ids=SINGLE_SITE, retained_generations=2, retained_branches=2)
+async def test_lookup_gets_the_result_of_a_search_that_outlasts_its_call(core, monkeypatch):
+    await submit_rejected_rounds(core, 5)
+    to_thread = asyncio.to_thread
+
+    async def delay_search(function, *arguments, **options):
+        if function is branch_limit._is_delta_archived:
+            await asyncio.sleep(10)
+        return await to_thread(function, *arguments, **options)
+
+    monkeypatch.setattr(asyncio, "to_thread", delay_search)
+
+    assert await list_delta_states(core, 1) == ["archived"]

@@ -27,6 +27,8 @@ from cellcascade.storage.blob_store import BlobStore
 from cellcascade.storage.disk import Disk, describe_read_errors
 
 CONDITION_NAME = "branch_limit"
+_RESULT_LIFETIME_FACTOR = 10
+"""The result of an archive search is reused for this multiple of the search's duration."""
 
 
 class BranchLimit:
@@ -77,8 +79,30 @@ async def reserve_branch(context: NodeContext, replica: Replica, lineage: int) -
     return True
 
 
+class ArchiveSearch:
+    """A search can outlast its caller's timeout. Retries then start no second one, and get its result."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+        self._last_result: tuple[DeltaId, bool] | None = None
+        self._expiry_s = 0.0
+
+    async def is_delta_archived(self, archive: Disk, core_ledger: Ledger, delta_id: DeltaId) -> bool:
+        loop = asyncio.get_running_loop()
+        if self._last_result and self._last_result[0] == delta_id and loop.time() < self._expiry_s:
+            return self._last_result[1]
+        if self._lock.locked():
+            raise RetryLaterError("the core is still searching its archive for an earlier lookup")
+        async with self._lock:
+            start_s = loop.time()
+            is_archived = await asyncio.to_thread(_is_delta_archived, archive, core_ledger, delta_id)
+        self._last_result = delta_id, is_archived
+        self._expiry_s = loop.time() + _RESULT_LIFETIME_FACTOR * (loop.time() - start_s)
+        return is_archived
+
+
 async def find_branch_state(
-    context: NodeContext, replica: Replica, snapshot: Snapshot, delta_id: DeltaId, search_lock: asyncio.Lock
+    context: NodeContext, replica: Replica, snapshot: Snapshot, delta_id: DeltaId, search: ArchiveSearch
 ) -> Literal["folded", "archived", "expired", "unknown"]:
     """Return what became of the generations that contain `delta_id`, which is in the core's ledger."""
     state, may_be_forgotten = snapshot.state, False
@@ -94,11 +118,8 @@ async def find_branch_state(
         return "unknown"
     if context.archive is None:
         return "expired"
-    if search_lock.locked():  # A search outlasts its caller's timeout, so retries would use up the executor's threads.
-        raise RetryLaterError(f"{context.node_id} is still searching its archive for an earlier lookup")
-    async with search_lock:
-        if await asyncio.to_thread(_is_delta_archived, context.archive, snapshot.ledger, delta_id):
-            return "archived"
+    if await search.is_delta_archived(context.archive, snapshot.ledger, delta_id):
+        return "archived"
     is_only_archive = len(context.fleet.site_ids) == 1
     return "expired" if is_only_archive or state.expired_branch_count else "unknown"
 

@@ -12,7 +12,7 @@ from array import array
 from collections.abc import Iterable, Iterator
 
 from cellcascade.storage.blob_ref import BlobRef, compute_blob_ref
-from cellcascade.storage.disk import Disk, is_resource_error
+from cellcascade.storage.disk import MAX_SYNC_BYTES, Disk, is_resource_error
 
 CHECKSUM_BLOCK_BYTES = 64 << 10
 CHECKSUM_BYTES = 4
@@ -61,6 +61,10 @@ class BlobStore:
         if ref.sha256 in self._block_checksums and self._has_size(ref):
             return True
         return self.verify_blob(ref.sha256)
+
+    def may_have_blob(self, ref: BlobRef) -> bool:
+        """Like `has_blob`, from the file's size, without hashing it."""
+        return ref.sha256 not in self.read_errors and self._has_size(ref)
 
     def has_file(self, sha256: str) -> bool:
         """Return whether the blob may have a file. If `has_blob` is False, that file is unreadable, and not lost."""
@@ -147,7 +151,7 @@ class BlobStore:
 
     def count_missing_bytes(self, ref: BlobRef) -> int:
         """Estimate from file sizes, without hashing, how many bytes of `ref` remain to be downloaded."""
-        if ref.sha256 not in self.read_errors and self._has_size(ref):
+        if self.may_have_blob(ref):
             return 0
         return max(0, ref.size_bytes - self.get_partial_size(ref.sha256))
 
@@ -179,6 +183,8 @@ class BlobStore:
             if size_bytes < offset:
                 raise MissingBlobError(f"partial blob {sha256} has {size_bytes} bytes; expected at least {offset}")
             self.disk.append_file(f"partial/{sha256}", data[size_bytes - offset :])
+        if (offset + len(data)) // MAX_SYNC_BYTES > size_bytes // MAX_SYNC_BYTES:
+            self._sync_partial(sha256)
 
     def read_partial_range(self, sha256: str, offset: int, length: int) -> bytes | None:
         """Return a range of a download in progress, or None. Only the receiver's final hash check verifies it."""
@@ -218,14 +224,17 @@ class BlobStore:
         self._promote_partial(sha256, checksums)
         return True
 
-    def _promote_partial(self, sha256: str, checksums: "array[int]") -> None:
+    def _sync_partial(self, sha256: str) -> None:
         name = f"partial/{sha256}"
         try:
             self.disk.sync_file(name)
         except OSError:  # Linux reports a writeback error once, so a retry would succeed without writing the data.
             self.disk.delete_file(name)
             raise
-        self.disk.rename_file(name, f"blobs/{sha256}")
+
+    def _promote_partial(self, sha256: str, checksums: "array[int]") -> None:
+        self._sync_partial(sha256)
+        self.disk.rename_file(f"partial/{sha256}", f"blobs/{sha256}")
         self._register_blob(sha256, checksums)
 
     def retry_unreadable_blobs(self) -> None:

@@ -4,6 +4,9 @@ import errno
 from collections.abc import Iterable
 from typing import Protocol
 
+MAX_SYNC_BYTES = 4 << 20
+"""A large file is synced in pieces of this size, because other writers' syncs, such as etcd's, queue behind each."""
+
 
 def is_resource_error(error: OSError) -> bool:
     """Return whether the process lacked descriptors or memory, which says nothing about the file that it used."""

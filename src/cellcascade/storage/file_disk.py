@@ -10,6 +10,8 @@ import sys
 import time
 from pathlib import Path
 
+from cellcascade.storage.disk import MAX_SYNC_BYTES
+
 TEMPORARY_DIRECTORY = ".tmp"
 TEMPORARY_PREFIX = "cellcascade-"
 SUBSTITUTE_DIRECTORY = ".substitutes"
@@ -61,9 +63,11 @@ class FileDisk:
         self._create_directory(path.parent)
         try:
             with temporary_path.open("xb") as file:
-                file.write(data)
-                file.flush()
-                os.fsync(file.fileno())
+                view = memoryview(data or b"").cast("B")
+                for offset in range(0, max(len(view), 1), MAX_SYNC_BYTES):
+                    file.write(view[offset : offset + MAX_SYNC_BYTES])
+                    file.flush()
+                    os.fsync(file.fileno())
             temporary_path.replace(path)
         except OSError:
             temporary_path.unlink(missing_ok=True)

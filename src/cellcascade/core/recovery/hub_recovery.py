@@ -1,5 +1,6 @@
 """Makes a state that may be old current again, from what the hubs have reported and still store."""
 
+import asyncio
 import dataclasses
 from collections.abc import Awaitable, Callable, Iterable
 
@@ -25,9 +26,10 @@ from cellcascade.core.recovery.second_folds import list_refolded
 from cellcascade.core.recovery.survey import Survey
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.replicated_blobs import list_essential_blobs
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.generation import commands
-from cellcascade.generation.chain import ManifestChain
+from cellcascade.generation.chain import ManifestChain, list_generations_in_force
 from cellcascade.generation.jumps import add_jump
 from cellcascade.generation.manifest import ReadBack, Release
 from cellcascade.generation.quorum import Promise
@@ -149,8 +151,19 @@ class HubRecovery:
                     return False
         return all([await self._is_complete(stale, number) for number in stale.list_used_generations()])
 
-    async def _is_complete(self, stale: Snapshot, number: int) -> bool:
-        return await self._fetcher.fetch_generation(stale.manifests[number], is_retained=True)
+    async def _is_complete(self, stale: Snapshot, number: int, needs_copy: bool = False) -> bool:
+        """Hash what the core serves or may void. For another generation, the file sizes suffice.
+
+        `Maintenance` hashes those later, and starts another recovery if one that is in use cannot be repaired.
+        With `needs_copy`, the fetcher must have seen the generation, because it replicates only those.
+        """
+        release, manifest, blobs = stale.state.release, stale.manifests[number], self._replica.blobs.local
+        is_hashed = needs_copy or number in (release.head, *list_generations_in_force(release), *release.pending_folds)
+        if not is_hashed and await asyncio.to_thread(
+            lambda: all(map(blobs.may_have_blob, list_essential_blobs(blobs, manifest)))
+        ):
+            return True
+        return await self._fetcher.fetch_generation(manifest, is_retained=True)
 
     async def _rebuild_state(self, stale: Snapshot, state: CoreState, source: CoreState, final: list[int]) -> int:
         """Commit `state` with the released models of `source`. Return their generation, or 0 if it is lost.
@@ -158,7 +171,7 @@ class HubRecovery:
         `final` are the generations of `stale` that may stay.
         """
         context, replica, manifests, newest = self._context, self._replica, self._chain.manifests, source.release
-        kept = [number for number in final if await self._is_complete(stale, number)]
+        kept = [number for number in final if await self._is_complete(stale, number, replica.blobs.has_peers)]
         once_released = [*state.released_generations, *(item.released for item in self._survey.releases.values())]
         once_released += (answer.served_generation for answer in self._survey.answers.values())
         released = await self._fetch_released(newest, once_released)

@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+import itertools
+from collections.abc import Awaitable, Callable, Iterable
 
 from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.jumps import list_admissible_bases
@@ -124,21 +125,36 @@ class GenerationInstaller:
             await consume_event(self._release_changed, settings.poll_interval_s)
 
     async def _load_stored_generations(self) -> None:
-        """Serve the generations that are intact on disk, after a start or after the loss of a blob."""
-        manifests, loss_count = list(self._store.manifests.values()), self._blobs.lost_blob_count
+        """Serve the generations that are intact on disk, after a start or after the loss of a blob.
 
-        def find_intact_models() -> tuple[set[int], set[int]]:
+        Hashing a model can take many seconds, so a machine that serves nothing first loads the release's generations.
+        """
+        state, loss_count = self._state, self._blobs.lost_blob_count
+        stages: list[Iterable[int]] = [self._store.manifests]
+        if state.release and not state.loaded:
+            stages.insert(0, list_release_generations(state.release))
+        for candidates in stages:
+            numbers = await self._find_intact_generations(candidates)
+            if (damaged_count := self._blobs.damaged_blob_count) > self._logged_damaged_count:
+                self._context.log.emit_event("damaged_blobs_deleted", "warning", total_count=damaged_count)
+                self._logged_damaged_count = damaged_count
+            self._scanned_loss_count = loss_count  # If the load fails, only the resident generations are retried.
+            await self._load_generations(numbers)
+
+    async def _find_intact_generations(self, numbers: Iterable[int]) -> list[int]:
+        """Rank those of `numbers` whose hub model is intact, up to the resident limit, and set `state.available`."""
+        manifests = [self._store.manifests[number] for number in self._state.rank_generations(numbers)]
+        limit = self._context.fleet.distribution.resident_generation_limit
+
+        def find_intact_models() -> tuple[set[int], list[int]]:
+            hub_numbers = (manifest.number for manifest in manifests if has_model(self._blobs, manifest.hub.spec))
             return (
                 {manifest.number for manifest in manifests if has_model(self._blobs, manifest.tower.spec)},
-                {manifest.number for manifest in manifests if has_model(self._blobs, manifest.hub.spec)},
+                list(itertools.islice(hub_numbers, limit)),
             )
 
-        self._state.available, hub_numbers = await asyncio.to_thread(find_intact_models)
-        if (damaged_count := self._blobs.damaged_blob_count) > self._logged_damaged_count:
-            self._context.log.emit_event("damaged_blobs_deleted", "warning", total_count=damaged_count)
-            self._logged_damaged_count = damaged_count
-        self._scanned_loss_count = loss_count  # If the load fails, only the resident generations are retried.
-        await self._load_generations(self._state.rank_generations(hub_numbers))
+        self._state.available, intact_numbers = await asyncio.to_thread(find_intact_models)
+        return self._state.rank_generations(intact_numbers)
 
     async def _install_missing_generations(self) -> None:
         state, loss_count = self._state, self._blobs.lost_blob_count

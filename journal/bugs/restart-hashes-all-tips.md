@@ -9,6 +9,8 @@ A rebooted site refused `rollback` for about 5 minutes instead of 64 s. The mode
 The recovery hashes the head, the generations in force and the pending folds. For the others it compares file sizes. The maintenance hashes and repairs those afterwards,
 and starts another recovery if one in use is lost. Every load still verifies its model.
 
+The changed timing exposed an older race: a machine that had just adopted a peer's release did not list that peer yet, and waited 4 s for an unreachable core. Just after a start, it now asks both peers.
+
 **Left.** A core of three nodes that must rebuild its state, as after a reboot of all with a hub machine down, still hashes all retained generations, because it confirms them on a second node.
 
 **Tests.** `tests/hub/generations/test_restart_order.py` and `tests/core/recovery/test_unhashed_tips.py`.

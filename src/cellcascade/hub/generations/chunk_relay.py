@@ -14,7 +14,7 @@ from cellcascade.generation.transfer import BlobUnavailableError, PeerSource, re
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.hub.generations.read_window import ReadWindow
 from cellcascade.hub.generations.state import HubGenerationState
-from cellcascade.hub.topology import check_hub_member
+from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.relay import RelayTransport
 from cellcascade.link.rpc import CallError, Peer, Router, Transport, UnreachableError
 from cellcascade.node.context import NodeContext
@@ -153,9 +153,11 @@ class ChunkRelay:
     async def _find_chunk_in_hub(self, request: BlobRequest) -> bytes | None:
         if data := await asyncio.to_thread(self._read_local_chunk, request):
             return data
-        for peer_id in sorted(self._state.peers):
+        peer_ids, timeout_s = sorted(self._state.peers), self._context.fleet.distribution.poll_timeout_s
+        if not peer_ids and asyncio.get_running_loop().time() < self._state.start_time + timeout_s:
+            peer_ids = list_peer_ids(self._context)  # A peer's release is adopted before its first poll ends.
+        for peer_id in peer_ids:
             with contextlib.suppress(CallError):
-                timeout_s = self._context.fleet.distribution.poll_timeout_s
                 chunk = await self._transport.call_method(peer_id, COPY_CHUNK, request, timeout_s)
                 if chunk.data is not None and len(chunk.data) == request.length:
                     return chunk.data

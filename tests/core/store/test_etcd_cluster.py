@@ -149,6 +149,22 @@ async def test_node_rejoins_from_a_snapshot_after_the_log_is_compacted(core):
     assert await core.client.publish_models(build_pair(1)) == 2
 
 
+async def test_only_the_raft_leader_moves_its_leadership(core):
+    async with contextlib.AsyncExitStack() as stack:
+        members = {}
+        for core_id in CORE_IDS:
+            descriptor = os.open(core.get_data_directory(core_id) / "etcd" / "sockets", os.O_RDONLY)
+            stack.callback(os.close, descriptor)
+            members[core_id] = EtcdMember(core_id, CORE_IDS, None, f"/proc/self/fd/{descriptor}", lambda size_bytes: 5)
+            stack.push_async_callback(members[core_id].aclose)
+        await asyncio.gather(*(member.move_leader("witness") for member in members.values()), return_exceptions=True)
+
+        with pytest.raises(RetryLaterError, match="not leader"):
+            await members["east"].move_leader("west")
+        await members["witness"].move_leader("east")
+        await members["east"].move_leader("west")
+
+
 async def test_daemons_replace_their_crashed_members(core):
     for crashed_ids in (["east"], CORE_IDS):
         for core_id in crashed_ids:

@@ -19,12 +19,13 @@ TIMEOUT_S = 1.0
 
 @dataclass(eq=False)
 class VirtualCluster:
-    """Linearizable registers that respond while a member can reach a second member of the same cluster."""
+    """Linearizable registers that respond to a leader that reaches a second member, and to the members it reaches."""
 
     unstarted_ids: set[str]
     """The nodes that the cluster lists and that have not started their member. No member starts twice."""
     members: dict[str, "VirtualMember"] = field(default_factory=dict)
     registers: dict[Key, Record] = field(default_factory=dict)
+    leader: "VirtualMember | None" = None
 
 
 Clusters = dict[Bootstrap, VirtualCluster]
@@ -46,7 +47,7 @@ class VirtualMember:
         if bootstrap:
             candidates = [self._clusters.setdefault(bootstrap, VirtualCluster(set(bootstrap.node_ids)))]
         else:
-            candidates = list(filter(self._can_reach_peer, self._clusters.values()))
+            candidates = list(filter(self._list_peers, self._clusters.values()))
         cluster = next((cluster for cluster in candidates if self._node_id in cluster.unstarted_ids), None)
         if cluster is None:
             yield lambda: "no reachable cluster lists this member"
@@ -76,6 +77,12 @@ class VirtualMember:
 
         await self._run_operation(replace_node)
 
+    async def move_leader(self, node_id: str) -> None:
+        cluster = self._cluster
+        if not (cluster and cluster.leader is self and cluster.members.get(node_id) in self._list_peers(cluster)):
+            raise StoreUnavailableError(f"the local etcd member is not the leader of {node_id}")
+        cluster.leader = cluster.members[node_id]
+
     async def _run_operation(self, operation: Callable[[VirtualCluster], ResultT]) -> ResultT:
         """A delayed operation takes effect even after its caller has timed out or was killed."""
         network = self._node.network
@@ -83,7 +90,7 @@ class VirtualMember:
         request_delay_s, response_delay_s = network.draw_delay_s(), network.draw_delay_s()
         if (cluster := self._cluster) is None:
             raise StoreUnavailableError("the local etcd member is not running")
-        if is_caller_alive() and cluster.members.get(self._node_id) is self and self._can_reach_peer(cluster):
+        if is_caller_alive() and cluster.members.get(self._node_id) is self and self._can_reach_leader(cluster):
             network.loop.call_later(request_delay_s, lambda: results.append(operation(cluster)), context=Context())
             if request_delay_s + response_delay_s < TIMEOUT_S:
                 await asyncio.sleep(request_delay_s + response_delay_s)
@@ -91,17 +98,28 @@ class VirtualMember:
         await asyncio.sleep(TIMEOUT_S)
         raise StoreUnavailableError(f"no quorum responded within {TIMEOUT_S} s")
 
-    def _can_reach_peer(self, cluster: VirtualCluster) -> bool:
+    def _can_reach_leader(self, cluster: VirtualCluster) -> bool:
+        """With Raft's pre-vote, no election starts while the leader has a follower."""
+        leader, peers = cluster.leader, self._list_peers(cluster)
+        if peers and not (leader and leader._is_running(cluster) and leader._list_peers(cluster)):
+            cluster.leader = self
+        return bool(peers) and cluster.leader in (self, *peers)
+
+    def _is_running(self, cluster: VirtualCluster) -> bool:
+        is_member = self._cluster is cluster and cluster.members.get(self._node_id) is self
+        return is_member and self._process.is_alive and not self._process.is_paused
+
+    def _list_peers(self, cluster: VirtualCluster) -> list["VirtualMember"]:
+        """Return the other running members of `cluster` to which this one has a link."""
         blocked_pairs = self._node.network.blocked_pairs
-        return any(
-            peer._cluster is cluster
-            and peer._process.is_alive
-            and not peer._process.is_paused
-            and not blocked_pairs[self._node_id, peer_id]
-            and not blocked_pairs[peer_id, self._node_id]
+        return [
+            peer
             for peer_id, peer in cluster.members.items()
             if peer_id != self._node_id
-        )
+            and peer._is_running(cluster)
+            and not blocked_pairs[self._node_id, peer_id]
+            and not blocked_pairs[peer_id, self._node_id]
+        ]
 
 
 def start_virtual_store(node: VirtualNode, clusters: Clusters) -> Store:

@@ -77,13 +77,21 @@ class EtcdMember:
         peer_url = format_peer_url(node_id)
         async with self._membership_lock:
             await self.read_record("leader")  # The list is local, so first apply every committed entry.
-            response = await self._post_request("cluster/member/list", {})
-            member_ids = {member["peerURLs"][0]: member["ID"] for member in response["members"]}
+            member_ids = await self._read_member_ids()
             if len(member_ids.keys() - {peer_url}) < len(self._core_ids) - 1:
                 raise RetryLaterError(f"removing the member of {node_id} would leave a quorum of one")
             if peer_url in member_ids:
                 await self._post_request("cluster/member/remove", {"ID": member_ids[peer_url]})
             await self._post_request("cluster/member/add", {"peerURLs": [peer_url]})
+
+    async def move_leader(self, node_id: str) -> None:
+        if member_id := (await self._read_member_ids()).get(format_peer_url(node_id)):
+            await self._post_request("maintenance/transfer-leadership", {"targetID": member_id})
+
+    async def _read_member_ids(self) -> dict[str, str]:
+        """Return the ID of each member, by its peer URL."""
+        response = await self._post_request("cluster/member/list", {})
+        return {member["peerURLs"][0]: member["ID"] for member in response["members"]}
 
     async def _post_request(self, path: str, body: dict[str, object]) -> Any:
         timeout_s = REQUEST_TIMEOUT_S + self._compute_swap_time_s(self._state_bytes)

@@ -3,6 +3,9 @@
 No watermark can cover etcd's own writes, and a Raft member with an old log can vote twice or forget a commit. So a
 member is started only once. After any restart, the node joins as a new member through a live quorum. Without one, the
 nodes stop their members, and form a new cluster from their checkpoints.
+
+With one link down, the node between the other two forwards their statuses, so that all three choose the same cluster.
+It also becomes Raft's leader, because a member without a link to the leader has no quorum.
 """
 
 import math
@@ -45,6 +48,9 @@ class Member(Protocol):
     async def replace_member(self, node_id: str) -> None:
         """Remove the earlier member of `node_id` from the cluster, and add a new one."""
 
+    async def move_leader(self, node_id: str) -> None:
+        """Make the member of `node_id` Raft's leader. Raise StoreUnavailableError unless this member leads."""
+
 
 class Bootstrap(msgspec.Struct, frozen=True):
     """A new cluster, identified by the nonces of the stopped nodes that form it."""
@@ -84,6 +90,10 @@ Statuses = Mapping[str, Stopped | Running]
 """The statuses of the reachable nodes, by node ID."""
 
 GET_MEMBER_STATUS = Method("etcd.status.v1", Empty, StatusResponse, (Role.CORE,))
+FORWARD_STATUS = Method("etcd.forward_status.v1", Empty, StatusResponse, (Role.CORE,))
+"""Returns the status of the third node, which the caller cannot reach."""
+MOVE_LEADER = Method("etcd.move_leader.v1", Empty, Empty, (Role.CORE,))
+"""Make the caller's member Raft's leader."""
 REPLACE_MEMBER = Method("etcd.replace.v1", JoinRequest, Empty, (Role.CORE,))
 """Remove the caller's earlier member from the cluster, and add a new one."""
 PING_NODE = Method("etcd.ping.v1", Empty, Empty, (Role.CORE,))

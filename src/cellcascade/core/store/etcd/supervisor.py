@@ -7,9 +7,12 @@ from collections.abc import Callable
 
 from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.etcd.membership import (
+    FORWARD_STATUS,
     GET_MEMBER_STATUS,
     MEMBER_COUNT,
+    MOVE_LEADER,
     PING_NODE,
+    QUORUM_SIZE,
     REPLACE_MEMBER,
     STALL_TIMEOUT_FACTOR,
     UNLISTED_NODE_ERROR,
@@ -72,6 +75,8 @@ class EtcdSupervisor:
         self._peer_statuses: dict[str, Stopped | Running] = {}
         """Of the peers that answered their last poll. Only a node without a quorum polls."""
         self._unpolled_ids = set(self._peer_ids)
+        self._unreachable_ids: set[str] = set()
+        """The peers that did not answer their last direct poll. The other peer may have forwarded their status."""
         self._refusing_ids: set[str] = set()
         """The peers whose fleet file lacked this node at their last answer. A cluster without them is a second core.
 
@@ -84,6 +89,8 @@ class EtcdSupervisor:
         self._failed_start_count = 0
         """How many members in a row have exited before they had a quorum."""
         router.add_handler(GET_MEMBER_STATUS, self._get_status)
+        router.add_handler(FORWARD_STATUS, self._forward_status)
+        router.add_handler(MOVE_LEADER, self._move_leader)
         router.add_handler(REPLACE_MEMBER, self._replace_member)
         router.add_handler(PING_NODE, self._handle_ping)
 
@@ -145,23 +152,27 @@ class EtcdSupervisor:
                 reachable_end_s = min(reachable_end_s, loop.time() + reachable_timeout_s)
                 end_s = reachable_end_s if len(statuses) == MEMBER_COUNT else self._startup_end_s
                 is_due = (is_complete or loop.time() > end_s) and not self._unpolled_ids
-                if is_due and not self._refusing_ids and await self._are_stopped(statuses):
+                if is_due and not self._refusing_ids and await self._are_unchanged(statuses, is_complete):
                     return bootstrap
             await asyncio.sleep(self._poll_interval_s)
 
     async def _join_quorum(self, statuses: Statuses) -> bool:
         """Return whether a live quorum has added a member for this node."""
-        for peer_id in list_quorum_nodes(statuses):
+        for peer_id in sorted(list_quorum_nodes(statuses), key=self._unreachable_ids.__contains__):
             with contextlib.suppress(CallError):
                 request = JoinRequest(decode_epoch(self._file.checkpoint.state.value))
                 await self._transport.call_method(peer_id, REPLACE_MEMBER, request, 4 * self._peer_timeout_s)
                 return True
         return False
 
-    async def _are_stopped(self, statuses: Statuses) -> bool:
-        """Poll the stopped peers again. Unchanged nonces prove that all were stopped at one instant."""
-        peer_ids = [peer_id for peer_id in self._peer_ids if isinstance(statuses.get(peer_id), Stopped)]
-        return all([await self._poll_peer(peer_id) == statuses[peer_id] for peer_id in peer_ids])
+    async def _are_unchanged(self, statuses: Statuses, is_complete: bool) -> bool:
+        """Poll the stopped peers again. Unchanged nonces prove that all were stopped at one instant.
+
+        Unless `is_complete`, first poll the absent peer too. Its forwarded status is later than the other peer's.
+        """
+        peer_ids = [peer_id for peer_id in self._peer_ids if not (is_complete or peer_id in statuses)]
+        peer_ids += [peer_id for peer_id in self._peer_ids if isinstance(statuses.get(peer_id), Stopped)]
+        return all([await self._poll_peer(peer_id) == statuses.get(peer_id) for peer_id in peer_ids])
 
     async def _run_member(self, bootstrap: Bootstrap | None) -> str:
         """Run a new member until it fails, and return the reason."""
@@ -223,15 +234,26 @@ class EtcdSupervisor:
             await asyncio.sleep(self._poll_interval_s)
 
     async def _poll_peer(self, peer_id: str) -> Stopped | Running | None:
+        response, third_id = None, self._get_third_id(peer_id)
         try:
             response = await self._transport.call_method(peer_id, GET_MEMBER_STATUS, Empty(), STATUS_TIMEOUT_S)
-            self._peer_statuses[peer_id] = response.status
             self._refusing_ids.discard(peer_id)
+            self._unreachable_ids.discard(peer_id)
         except CallError as error:
             self._record_refusal(peer_id, error)
-            self._peer_statuses.pop(peer_id, None)
+            self._unreachable_ids.add(peer_id)
         self._unpolled_ids.discard(peer_id)
-        return self._peer_statuses.get(peer_id)
+        if self._unreachable_ids == {peer_id} and not self._refusing_ids:
+            with contextlib.suppress(CallError):
+                response = await self._transport.call_method(third_id, FORWARD_STATUS, Empty(), STATUS_TIMEOUT_S)
+        if response is None:
+            self._peer_statuses.pop(peer_id, None)
+            return None
+        self._peer_statuses[peer_id] = response.status
+        return response.status
+
+    def _get_third_id(self, peer_id: str) -> str:
+        return next(key for key in self._peer_ids if key != peer_id)
 
     async def _detect_refusal(self, peer_id: str) -> None:
         """A node with a quorum polls no status, but the third node may have left it for another set of nodes."""
@@ -253,6 +275,20 @@ class EtcdSupervisor:
 
     async def _get_status(self, peer: Peer, request: Empty) -> StatusResponse:
         return StatusResponse(self._status)
+
+    async def _forward_status(self, peer: Peer, request: Empty) -> StatusResponse:
+        """If the third node answers, only this node has both links. Its member must then be Raft's leader."""
+        third_id = self._get_third_id(peer.node_id)
+        response = await self._transport.call_method(third_id, GET_MEMBER_STATUS, Empty(), STATUS_TIMEOUT_S)
+        if len(list_quorum_nodes({self._context.node_id: self._status, third_id: response.status})) == QUORUM_SIZE:
+            with contextlib.suppress(CallError):  # This member may lead already.
+                await self._transport.call_method(third_id, MOVE_LEADER, Empty(), STATUS_TIMEOUT_S)
+        return response
+
+    async def _move_leader(self, peer: Peer, request: Empty) -> Empty:
+        await self._member.move_leader(peer.node_id)
+        self._context.log.emit_event("etcd_leader_moved", "warning", leader_id=peer.node_id)
+        return Empty()
 
     async def _replace_member(self, peer: Peer, request: JoinRequest) -> Empty:
         record = await self.store.checkpoint_state()

@@ -71,7 +71,7 @@ class PeerSource:
         return self._transport.chunk_bytes
 
     async def read_chunk(self, request: BlobRequest) -> bytes:
-        peer_ids = sorted(self._peer_ids, key=lambda key: (key in self._unreachable_ids, self._is_slow(key)))
+        peer_ids = sorted(self._peer_ids, key=lambda key: (key in self._unreachable_ids, self._rank_peer(key)))
         self._peer_ids.rotate()
         transient_error: CallError | None = None
         has_response = False
@@ -91,6 +91,10 @@ class PeerSource:
                 return chunk.data
         error_type = BlobUnavailableError if has_response else UnreachableError
         raise transient_error or error_type(f"none of {sorted(self._peer_ids)} returned blob {request.sha256}")
+
+    def _rank_peer(self, peer_id: str) -> float:
+        """Peers with a lower rank are tried first."""
+        return self._is_slow(peer_id)
 
     def _is_slow(self, peer_id: str) -> bool:
         return False

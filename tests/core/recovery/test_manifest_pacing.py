@@ -22,7 +22,7 @@ async def test_manifest_reads_keep_their_share_of_the_hub_budget(core):
 
     core.nodes["m0"].router.add_handler(READ_MANIFESTS, read_manifests)
     node.context.set_fleet(msgspec.structs.replace(node.context.fleet, links=LinkSettings(hub_core_budget_mbps=1)))
-    fetcher = GenerationFetcher(node.context, node, core.services["east"].replica, KEYRING, ["m0"])
+    fetcher = GenerationFetcher(node.context, core.services["east"].replica, KEYRING, ["m0"])
     start_s = loop.time()
     for _ in range(10):
         assert len(await fetcher.fetch_manifests(["m0"], 1, 64)) == 1

@@ -32,7 +32,7 @@ async def test_failed_download_outlasts_the_attempt_for_another_offer(core, is_o
         return BlobChunk(source.read_range(request.sha256, request.offset, request.length))
 
     def create_fetcher():
-        return GenerationFetcher(node.context, node, replica, KEYRING, MACHINE_IDS)
+        return GenerationFetcher(node.context, replica, KEYRING, MACHINE_IDS)
 
     for machine_id in MACHINE_IDS:
         core.nodes[machine_id].router.add_handler(READ_BLOB, read_blob)

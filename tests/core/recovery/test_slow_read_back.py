@@ -38,7 +38,7 @@ async def assert_rollback_in_time(core, monkeypatch, model_mb):
     await core.client.publish_models(pair := build_pair(1), True, True)
     await asyncio.sleep(5)
     sizes = {tensor.blob.sha256: tensor.blob.size_bytes for tensor in pair.hub.spec.tensors}
-    delay_s_per_byte = model_mb * 1e6 / sum(sizes.values()) / compute_read_rate(core.network.fleet)
+    delay_s_per_byte = model_mb * 1e6 / sum(sizes.values()) / compute_read_rate(core.network.fleet, "m0")
     read_chunk = HubSource.read_chunk
 
     async def read_scaled_chunk(source, request):
@@ -77,8 +77,30 @@ async def test_concurrent_reads_keep_their_share_of_each_hub_budget(core, holder
     source, start_s = HubSource(fleet, core.nodes["east"], fleet.machines_by_id), loop.time()
     await download_blob(BlobStore(VirtualDisk()), source, compute_blob_ref(data))
 
-    bytes_per_s = compute_read_rate(fleet)
+    bytes_per_s = compute_read_rate(fleet, "m0")
     for hub_reads in reads.values():
         for (time_s, length), (next_s, _) in itertools.pairwise(hub_reads):
             assert next_s - time_s >= length / bytes_per_s
     assert loop.time() - start_s < 1.2 * len(data) / bytes_per_s / speedup
+
+
+@pytest.mark.parametrize(("empty_ids", "reader_id"), [((), "m3"), (MACHINE_IDS, "m3"), (OTHER_MACHINE_IDS, "m0")])
+@run_on_core(run_register, core_ids=("east",), hub_ids=TWO_HUBS)
+async def test_each_hub_is_read_at_its_own_budget(core, empty_ids, reader_id):
+    slow, fast = core.network.fleet.hubs
+    hubs = replace(slow, core_budget_mbps=0.1), replace(fast, core_budget_mbps=1)
+    fleet, loop = replace(core.network.fleet, hubs=hubs), asyncio.get_running_loop()
+    data = Random(0).randbytes(50_000)
+
+    async def read_blob(machine_id, peer, request):
+        if machine_id in empty_ids:
+            return BlobChunk(None)
+        assert request.length <= compute_read_rate(fleet, machine_id)
+        return BlobChunk(data[request.offset : request.offset + request.length])
+
+    for machine_id in fleet.machines_by_id:
+        core.nodes[machine_id].router.add_handler(READ_BLOB, partial(read_blob, machine_id))
+    source, start_s = HubSource(fleet, core.nodes["east"], fleet.machines_by_id), loop.time()
+    await download_blob(BlobStore(VirtualDisk()), source, compute_blob_ref(data))
+
+    assert 1 <= (loop.time() - start_s) * compute_read_rate(fleet, reader_id) / len(data) < 1.3

@@ -271,7 +271,7 @@ class RecoveryCoordinator:
             await self._client.store_records(request, survey.is_reached, incarnations)
 
         self._enter_phase(Phase.MERGE)
-        fetcher = GenerationFetcher(context, self._transport, self._replica, self._keyring, survey.answers)
+        fetcher = GenerationFetcher(context, self._replica, self._keyring, survey.answers)
         recovery = HubRecovery(context, self._replica, self._keyring, fetcher, survey, claim_epoch)
         await recovery.recover_state(base, attempt, self._backup_sequence)
         self._backup_sequence = 0

@@ -17,7 +17,7 @@ from cellcascade.generation.transfer import BlobUnavailableError, ChunkSource, U
 from cellcascade.generation.upload import compute_disk_timeout_s
 from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.link.identity.keyring import Keyring
-from cellcascade.link.rpc import CallError, RetryLaterError, Transport
+from cellcascade.link.rpc import CallError, RetryLaterError
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_ref import BlobRef
 
@@ -30,7 +30,6 @@ class GenerationFetcher:
     def __init__(
         self,
         context: NodeContext,
-        transport: Transport,
         replica: Replica,
         keyring: Keyring,
         machine_ids: Collection[str],
@@ -38,7 +37,7 @@ class GenerationFetcher:
     ) -> None:
         self._archive = archive
         self._context = context
-        self._transport = transport
+        self._transport = replica.blobs.hub_transport
         self._blobs = replica.blobs
         self._keyring = keyring
         self._machine_ids = machine_ids
@@ -51,20 +50,32 @@ class GenerationFetcher:
     async def fetch_manifests(self, machine_ids: Iterable[str], number: int, count: int) -> list[Signed]:
         """Return up to `count` manifests around generation `number`. Ask until a machine holds that one."""
         manifests: dict[int, Signed] = {}
-        request, failed_ids = ManifestRequest(max(1, number - count // 2), count), set()
-        for machine_id in machine_ids:
+        failed_ids = set()
+        for machine_id in interleave_hubs(self._context.fleet, set(machine_ids)):
             try:
-                response = await self._transport.call_method(machine_id, READ_MANIFESTS, request)
+                manifests |= await self._read_manifests(machine_id, max(1, number - count // 2), count)
             except CallError:
                 failed_ids.add(machine_id)
                 continue
-            await asyncio.sleep(len(msgspec.msgpack.encode(response)) / compute_read_rate(self._context.fleet))
-            manifests |= {verify_record(item, Manifest, self._keyring).number: item for item in response.manifests}
             if number in manifests:
                 break
         else:
             self._check_majorities(set(self._machine_ids) - failed_ids)
         return list(manifests.values())
+
+    async def _read_manifests(self, machine_id: str, first: int, count: int) -> dict[int, Signed]:
+        """Read one chunk at a time, because the link between the sites limits the size of a forwarded response."""
+        manifests, end, max_bytes = dict[int, Signed](), first + count, self._transport.chunk_bytes
+        bytes_per_s = compute_read_rate(self._context.fleet, machine_id)
+        while first < end:
+            request = ManifestRequest(first, end - first, max_bytes)
+            response = await self._transport.call_method(machine_id, READ_MANIFESTS, request)
+            await asyncio.sleep(len(msgspec.msgpack.encode(response)) / bytes_per_s)
+            manifests |= {verify_record(item, Manifest, self._keyring).number: item for item in response.manifests}
+            if sum(len(item.body) for item in response.manifests) < max_bytes:
+                break
+            first = 1 + max(first, *manifests)
+        return manifests
 
     async def fetch_ledger(self, manifest: Manifest) -> bool:
         """Download the ledger and, if a node has it, the receipt. Return whether a node has the ledger."""

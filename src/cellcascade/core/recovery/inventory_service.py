@@ -149,7 +149,7 @@ class InventoryService:
                 is_own_fleet = released and released.provenance.fleet_token == manifest.provenance.fleet_token
                 if manifest.number >= read_back.end_number or not is_own_fleet:
                     continue
-                fetcher = GenerationFetcher(context, self._transport, replica, self._keyring, (), source)
+                fetcher = GenerationFetcher(context, replica, self._keyring, (), source)
                 if not self._is_known(replica.snapshot, manifest.number) and await fetcher.fetch_ledger(manifest):
                     verdict = await self._examine_generation(replica.snapshot.add_manifests([signed]), manifest)
                     if verdict == "new deltas" and await fetcher.fetch_generation(manifest):
@@ -239,7 +239,7 @@ class InventoryService:
 
     async def _read_archived_base(self, lineage: int) -> None:
         signed, archive = await self._archives.find_generation(lineage)
-        fetcher = GenerationFetcher(self._context, self._transport, self._replica, self._keyring, (), archive)
+        fetcher = GenerationFetcher(self._context, self._replica, self._keyring, (), archive)
         await self._read_generation(fetcher, verify_record(signed, Manifest, self._keyring), [signed])
 
     async def _adopt_newest_offer(self) -> None:
@@ -264,7 +264,7 @@ class InventoryService:
     async def _adopt_generation(self, number: int, machine_ids: list[str]) -> None:
         """Decide from the ledger of the offered generation `number` whether to download its models."""
         replica = self._replica
-        fetcher = GenerationFetcher(self._context, self._transport, replica, self._keyring, machine_ids)
+        fetcher = GenerationFetcher(self._context, replica, self._keyring, machine_ids)
         manifests = await fetcher.fetch_manifests(machine_ids, number, 1)
         manifest = replica.snapshot.add_manifests(manifests).manifests.get(number)
         if manifest is None or not await fetcher.fetch_ledger(manifest):

@@ -11,6 +11,7 @@ import msgspec
 
 from cellcascade.config.fleet import Role
 from cellcascade.core.store.hub_source import HubSource
+from cellcascade.core.store.hub_transport import HubTransport
 from cellcascade.core.store.segment_cache import SegmentCache
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Manifest, ModelRef
@@ -116,6 +117,7 @@ def list_generation_blobs(blobs: BlobStore, manifest: Manifest) -> list[BlobRef]
 class ReplicatedBlobs:
     def __init__(self, context: NodeContext, transport: Transport, router: Router) -> None:
         self.local = BlobStore(context.disk)
+        self.hub_transport = HubTransport(context, transport, router)
         self.pin_count = 0
         """Rises whenever a pin may have ended."""
         self._context = context
@@ -191,7 +193,7 @@ class ReplicatedBlobs:
 
     def _create_hub_source(self) -> ChunkSource:
         fleet = self._context.fleet
-        return HubSource(fleet, self._transport, list(fleet.machines_by_id)) if fleet.hubs else self._source
+        return HubSource(fleet, self.hub_transport, list(fleet.machines_by_id)) if fleet.hubs else self._source
 
     async def _download_generation(self, source: ChunkSource, manifest: Manifest) -> None:
         for model in (models := (manifest.tower, manifest.hub)):

@@ -1,10 +1,13 @@
 """Folds each period's rounds of batches into learned generations, one for each lineage."""
 
 import asyncio
+import contextlib
+from dataclasses import dataclass
 
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.folding.backoff import RoundBackoff
 from cellcascade.core.folding.batch_intake import BatchIntake, Round
+from cellcascade.core.folding.candidate import Candidate
 from cellcascade.core.folding.deferred_validation import DeferredValidator
 from cellcascade.core.folding.fold_process import fold_batches
 from cellcascade.core.policy.state import CoreState
@@ -22,8 +25,20 @@ from cellcascade.errors import InputError
 from cellcascade.generation.comparison import Comparison
 from cellcascade.generation.manifest import Manifest
 from cellcascade.link.rpc import RetryLaterError
+from cellcascade.model.spec import ModelPair
 from cellcascade.model.training.scores import merge_scores
 from cellcascade.node.context import NodeContext
+
+MAX_COMMIT_ATTEMPT_COUNT = 30
+
+
+@dataclass(frozen=True)
+class _Fold:
+    parent: Manifest
+    parent_pair: ModelPair
+    inputs: tuple[object, ...]
+    """The other parts of the state from which `candidate` was computed."""
+    candidate: Candidate
 
 
 class RoundCommitter:
@@ -48,6 +63,8 @@ class RoundCommitter:
         self._backoff = RoundBackoff()
         self._period_start_s = 0.0
         self._observed_head = 0
+        self._fold: _Fold | None = None
+        """That of the round which is being committed. It outlasts the commits that change none of its inputs."""
 
     async def run(self) -> None:
         self._period_start_s = asyncio.get_running_loop().time()
@@ -97,11 +114,16 @@ class RoundCommitter:
 
     async def _commit_open_round(self, lineage: int) -> None:
         async with self._intake.close_round(lineage) as round_:
-            if round_ is not None:
-                try:
-                    await self._commit_round(round_)
-                except ConflictError:  # Usually an operator's command. A retry saves the hubs a second upload.
-                    await self._commit_round(round_)
+            if round_ is None:
+                return
+            try:
+                for _ in range(MAX_COMMIT_ATTEMPT_COUNT - 1):
+                    with contextlib.suppress(ConflictError):  # A retry saves the hubs a second upload.
+                        await self._commit_round(round_)
+                        return
+                await self._commit_round(round_)
+            finally:
+                self._fold = None
 
     async def _commit_round(self, round_: Round) -> None:
         base, lineage = await self._replica.read_snapshot(), round_.lineage
@@ -122,7 +144,9 @@ class RoundCommitter:
         is_served, start_s = lineage == released.lineage, asyncio.get_running_loop().time()
         samples = await self._replica.read_samples(base)
         trusted_rows = rejection = None
-        parent_pair = await self._replica.blobs.load_pair(parent)
+        if self._fold and self._fold.parent != parent:
+            self._fold = None
+        parent_pair = self._fold.parent_pair if self._fold else await self._replica.blobs.load_pair(parent)
         try:
             if is_served:
                 trusted_rows, base = await read_trusted_rows(self._replica, base, parent_pair.schema)
@@ -130,22 +154,29 @@ class RoundCommitter:
             rejection = str(error)
         # A withheld parent has not been compared with what the towers serve.
         is_compared = is_served and not rejection and parent.content_hash != released.content_hash
-        candidate = await asyncio.to_thread(
-            fold_batches,
-            self._replica.blobs.local,
-            parent_pair,
-            await self._replica.blobs.load_pair(released) if is_compared else None,
-            batch_sum,
-            samples if is_served else None,
-            self._context.fleet.learning,
-            head.number,
-            trusted_rows,
-        )
+        inputs = released.number, head.number, samples, trusted_rows, is_compared
+        if self._fold is None or self._fold.inputs != inputs:
+            self._fold = None
+            candidate = await asyncio.to_thread(
+                fold_batches,
+                self._replica.blobs.local,
+                parent_pair,
+                await self._replica.blobs.load_pair(released) if is_compared else None,
+                batch_sum,
+                samples if is_served else None,
+                self._context.fleet.learning,
+                head.number,
+                trusted_rows,
+            )
+            self._fold = _Fold(parent, parent_pair, inputs, candidate)
+            duration_s = round(asyncio.get_running_loop().time() - start_s, 1)
+            self._context.log.emit_event("round_folded", duration_s=duration_s, hub_row_count=candidate.hub_row_count)
+            if candidate.hub_error is not None:
+                self._context.log.emit_event("hub_training_failed", "warning", error=candidate.hub_error)
+        if self._replica.snapshot.record.version != base.record.version:
+            raise ConflictError(f"another commit replaced version {base.record.version} during the fold")
+        candidate = self._fold.candidate
         rejection = rejection or candidate.rejection
-        duration_s = round(asyncio.get_running_loop().time() - start_s, 1)
-        self._context.log.emit_event("round_folded", duration_s=duration_s, hub_row_count=candidate.hub_row_count)
-        if candidate.hub_error is not None:
-            self._context.log.emit_event("hub_training_failed", "warning", error=candidate.hub_error)
 
         def release_generation(state: CoreState) -> CoreState:
             number = state.release.head

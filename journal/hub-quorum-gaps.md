@@ -197,4 +197,4 @@ No node then knew of the acknowledgement, and the rebuilt hub refused the delta 
 `excused_no_copy` omits folded deltas, so the checker reports that refusal. This is probably the stated limit, but the checker is unchanged.
 
 In seed 6694, a hub was destroyed and removed from the fleet file while the other was rebuilt and damaged. After the faults, the core still awaited the removed hub, and
-confirmed no command. The trace shows no `exclude`. Whether the simulated operator or the core is at fault is not established.
+confirmed no command. The [core was at fault](bugs/removed-hub-stays-in-quorum.md).

@@ -255,6 +255,25 @@ async def test_a_push_removes_no_hub_before_the_others_store_every_generation(tm
         assert (await fleet.push()).confirmed_count == 11
 
 
+async def test_a_running_hub_that_the_quorum_needs_is_discarded_only_after_it_has_left_the_set(tmp_path, monkeypatch):
+    async def discard_hub(operation, force):
+        operation._discarded_hub_ids = ["north"]
+        return await operation.push_settings(force)
+
+    monkeypatch.setattr(
+        settings_fleet, "RELEASE", replace(settings_fleet.RELEASE, hub_sets=(("east", "north", "west"),))
+    )
+    async with run_fleet(tmp_path, hub_ids=("east", "west", "north")) as fleet:
+        for name in "abc":
+            await fleet.stop_node(f"west-{name}")
+        await fleet.wait_for_reports()
+        with fleet.edit_fleet_file() as document:
+            del document["hubs"][2]
+        fleet.has_hub_quorum = False
+        with pytest.raises(push.HubInUseError, match="must first store every generation"):
+            await fleet.push(operation=discard_hub)
+
+
 async def test_a_push_removes_at_most_half_of_the_hubs(tmp_path):
     async with run_fleet(tmp_path, hub_ids=("east", "west", "north")) as fleet:
         for machine_id in (f"{hub_id}-{name}" for hub_id in ("west", "north") for name in "abc"):

@@ -7,6 +7,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -339,7 +340,13 @@ class Push:
             kept = fleet.hubs_by_id[hub.id].machines if hub.id in fleet.hubs_by_id else ()
             if not (hub.id in self._discarded_hub_ids or _has_majority(hub, {machine.id for machine in kept})):
                 await self._check_removal(hub, previous)
-        if previous.hubs_by_id.keys() - fleet.hubs_by_id.keys() - set(self._discarded_hub_ids):
+        if not (removed_ids := previous.hubs_by_id.keys() - fleet.hubs_by_id.keys()):
+            return
+        await self._read_progress()
+        connected_ids = {hub.id for hub in previous.hubs if _has_majority(hub, self._progress)}
+        has_quorum = partial(has_write_quorum, previous.hubs_by_id)
+        loses_quorum = has_quorum(connected_ids) and not has_quorum(connected_ids - removed_ids)
+        if loses_quorum or removed_ids.difference(self._discarded_hub_ids):
             await self._check_remaining_quorum(previous)
 
     async def _check_remaining_quorum(self, previous: Fleet) -> None:

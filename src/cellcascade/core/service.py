@@ -69,6 +69,7 @@ class CoreService:
         if not is_witness:
             client = QuorumClient(context, transport, router, leadership.is_leader)
             client.advise_hub_upgrade = gate.advise_hub_upgrade
+            client.get_reporting_ids = self.fleet_status.get_connected_nodes
             writer = QuorumWriter(context, site_router, replica, leadership, client, keyring)
             coordinator = RecoveryCoordinator(
                 context, transport, site_router, replica, leadership, client, writer, self.fleet_status, keyring

@@ -121,10 +121,18 @@ class Coverage:
         self.readable_ids = {hub_id for hub_id, machines in hubs.items() if is_readable(machines)}
         self.complete_ids = {hub_id for hub_id, machines in hubs.items() if len(machines) == 3}
         """All their machines have answered. Those that are empty count only if no other hub can know more."""
+        self._listed_ids = hubs.keys()
 
     def can_write(self, hub_sets: HubSets) -> bool:
+        """An emptied hub may have lost another core's promise, so it counts only if every listed member has answered.
+
+        A member that the fleet file no longer lists cannot answer.
+        """
         known_ids = self.writable_ids | self.complete_ids
-        return all(has_write_quorum(ids, self.writable_ids) or known_ids.issuperset(ids) for ids in hub_sets)
+        return all(
+            has_write_quorum(ids, known_ids if known_ids.issuperset(self._listed_ids & ids) else self.writable_ids)
+            for ids in hub_sets
+        )
 
     def can_recover(self, hub_sets: HubSets, listed_ids: Collection[str] = ()) -> bool:
         """Only a readable quorum proves that a set is the newest. Without one, any of `listed_ids` may know more."""

@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from cellcascade.core.quorum.writer import REMOVAL_TIMEOUT_S
 from cellcascade.generation.quorum import STORE_RECORDS
 from cellcascade.generation.recovery_messages import EXCLUDE_HUBS, Exclusion
 from cellcascade.lab.simulation.daemons import run_simulated_hub
@@ -16,6 +17,7 @@ from tests.core.recovery.support import (
     destroy_machines,
     disconnect_machines,
     exclude_hub,
+    get_condition,
     restore_disks,
 )
 from tests.core.support import build_delta, build_fleet, build_pair, wait_until
@@ -156,6 +158,61 @@ async def test_removal_is_confirmed_once_the_other_hubs_can_replace_the_core(cor
     restore_disks(core)
     await exclude_hub(core, "hub")
     await wait_until(lambda: delta.id in core.get_snapshot().ledger)
+
+
+@pytest.mark.parametrize("is_down_before", [False, True])
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=HUB_IDS[:3])
+async def test_removal_keeps_the_quorum_while_another_hub_is_down(core, is_down_before):
+    disconnect_machines(core, list_machines(2) if is_down_before else [])
+    await core.client.confirm_removal(["hub1"])
+    disconnect_machines(core, list_machines(2))
+    await asyncio.sleep(PERIOD_S)
+    push_hubs(core, 0, 2)
+
+    await core.client.set_paused(True)
+    assert core.get_snapshot().state.release.hub_sets == (("hub", "hub2"),)
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=HUB_IDS[:2])
+async def test_hub_joins_again_if_no_push_follows_its_removal(core):
+    await core.client.confirm_removal(["hub1"])
+    assert core.get_snapshot().state.release.hub_sets == (("hub",),)
+
+    await asyncio.sleep(REMOVAL_TIMEOUT_S)
+
+    await wait_for_hub_set(core, 0, 1)
+
+
+@pytest.mark.parametrize("hub_count", [2, 3])
+def test_removed_hub_does_not_delay_the_refill_of_a_rebuilt_one(hub_count):
+    """The case of simulation seed 6694."""
+
+    @run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=HUB_IDS[:hub_count])
+    async def run_test(core):
+        destroy_machines(core, list_machines(hub_count - 1), is_replaced=False)
+        destroy_machines(core, list_machines(0))
+        await commit_unconfirmed(core.client.set_paused(False))
+
+        push_hubs(core, *range(hub_count - 1))
+
+        await wait_for_hub_set(core, *range(hub_count - 1))
+        await core.client.set_paused(True)
+        restore_disks(core)
+        assert await get_suspension(core) is None and (await core.client.get_status()).paused
+
+    run_test()
+
+
+@run_on_core(run_simulated_hub, hub_ids=HUB_IDS[:3])
+async def test_idle_core_reports_a_lost_quorum_and_accepts_an_exclusion(core):
+    await core.client.set_paused(True)
+    await asyncio.sleep(PERIOD_S)
+    destroy_machines(core, list_machines(1, 2), is_replaced=False)
+    await asyncio.sleep(30)
+
+    assert "waiting for hub1, hub2:" in await get_condition(core, "no_hub_quorum")
+    await core.client.call_leader(EXCLUDE_HUBS, Exclusion(list(HUB_IDS[1:3])))
+    await wait_for_hub_set(core, 0)
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",))

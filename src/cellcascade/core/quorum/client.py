@@ -41,7 +41,7 @@ FORWARD_REQUEST = Method("quorum.forward.v1", ForwardedRequest, Answer, (Role.CO
 
 
 class QuorumClient:
-    """Between writes, the leading site calls only the machines that are absent or not CURRENT."""
+    """Between writes, the leading site calls only the machines that are absent, silent or not CURRENT."""
 
     def __init__(
         self, context: NodeContext, transport: Transport, router: Router, is_leader: Callable[[], bool]
@@ -50,6 +50,8 @@ class QuorumClient:
         """The last answer of each machine whose last call succeeded."""
         self.advise_hub_upgrade: Callable[[Container[str]], str | None] = lambda hub_ids: None
         """See FormatGate. Its result replaces the advice to exclude these hubs, which can lose data."""
+        self.get_reporting_ids: Callable[[], Container[str]] = lambda: context.fleet.machines_by_id
+        """The nodes whose reports reach this site. The last answer of any other machine may be out of date."""
         self._context = context
         self._transport = transport
         self._is_leader = is_leader
@@ -74,9 +76,11 @@ class QuorumClient:
                     self.set_records(Records())
                     await asyncio.sleep(self._context.fleet.release.heartbeat_interval_s / 4)
                     continue
+                reporting_ids = self.get_reporting_ids()
                 for machine_id in self._context.fleet.machines_by_id:
                     is_current = machine_id in self.answers and self.answers[machine_id].freshness is Freshness.CURRENT
-                    if (not is_current or machine_id in self._changed_ids) and not self._pending_counts[machine_id]:
+                    is_known = is_current and machine_id in reporting_ids and machine_id not in self._changed_ids
+                    if not (is_known or self._pending_counts[machine_id]):
                         self._changed_ids.discard(machine_id)
                         self._start_call(machine_id, StoreRequest(self._records))
                 await sleep_interval(lambda: self._context.fleet.distribution.poll_interval_s)

@@ -43,6 +43,8 @@ ABSENCE_POLL_COUNT = 6
 """After a restart or a failover, the hubs need up to this many poll intervals to answer."""
 HEAD_START_S_PER_MACHINE = 0.001
 """The hubs poll a new release first, so that the TLS handshakes of a write do not delay a rollback."""
+REMOVAL_TIMEOUT_S = 300.0
+"""A hub that has left the set joins again after this time, unless a push has removed it from the fleet file."""
 
 
 @dataclass
@@ -72,6 +74,8 @@ class QuorumWriter:
         self._keyring = keyring
         self._progress = _Progress(Promise())
         self._blocked_since_s = math.inf
+        self._removal_deadlines_s: dict[str, float] = {}
+        """By ID, the hubs that a push is about to remove."""
         router.add_handler(CONFIRM_REQUEST, self._confirm_request)
         router.add_handler(CONFIRM_REMOVAL, self._confirm_removal)
         router.add_handler(COMMIT_MOVES, self._commit_moves)
@@ -145,12 +149,16 @@ class QuorumWriter:
         The old set has every confirmed write, so replacing an unfinished change needs no quorum of the new one.
         """
         base, coverage = self._replica.snapshot, self._client.get_coverage()
+        listed_ids, now_s = self._context.fleet.hubs_by_id.keys(), asyncio.get_running_loop().time()
+        self._removal_deadlines_s = {
+            key: end_s for key, end_s in self._removal_deadlines_s.items() if key in listed_ids and now_s < end_s
+        }
         hub_sets = base.state.release.hub_sets
         if not (self._leadership.can_commit() and hub_sets and coverage.can_write(hub_sets[:1])):
             return
         if self._context.unlisted_hub_ids:
             return
-        target = tuple(sorted({*hub_sets[0], *coverage.writable_ids} & self._context.fleet.hubs_by_id.keys()))
+        target = tuple(sorted({*hub_sets[0], *coverage.writable_ids} & (listed_ids - self._removal_deadlines_s)))
         if not target or hub_sets == (target,):
             return
         changed: HubSets = (target,)
@@ -163,12 +171,24 @@ class QuorumWriter:
         self._context.log.emit_event("hub_set_changed", hub_sets=changed)
 
     async def _confirm_removal(self, peer: Peer, removal: Exclusion) -> Empty:
+        """Change the set before the push. The core cannot call a removed hub, and the old set's quorum may need it."""
+
+        def is_removed() -> bool:
+            state = self._replica.snapshot.state
+            return self.is_release_stored(state) and set(removal.hub_ids).isdisjoint(
+                list_members(state.release.hub_sets)
+            )
+
         self._leadership.check_can_commit()
         base = await self._replica.read_snapshot()
         hub_sets = base.state.release.hub_sets
         remaining = (tuple(key for key in hub_ids if key not in removal.hub_ids) for hub_ids in hub_sets)
         if not await self._store_all_generations(base, (*hub_sets, *remaining)):
             raise RetryLaterError("fewer than half of the hubs are connected")
+        deadline_s = asyncio.get_running_loop().time() + REMOVAL_TIMEOUT_S
+        self._removal_deadlines_s |= dict.fromkeys(removal.hub_ids, deadline_s)
+        if not await self.progress_changed.wait_until(is_removed, CONFIRMATION_HOLD_S):
+            raise RetryLaterError(f"the hubs have yet to store a set of hubs without {', '.join(removal.hub_ids)}")
         return Empty()
 
     async def _commit_moves(self, peer: Peer, version: int) -> Empty:

@@ -14,8 +14,11 @@ from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.storage.blob_store import BlobStore
 from tests.core.recovery.support import (
     TOPOLOGIES,
+    commit_unconfirmed,
     count_folds,
     destroy_machines,
+    disconnect_machines,
+    exclude_hub,
     find_generation,
     get_condition,
     has_deltas,
@@ -191,3 +194,16 @@ async def test_recovery_reads_the_unmarked_tips_of_release_0_4_3(core):
     restore_disks(core)
 
     await wait_until(lambda: delta.id in core.get_snapshot().ledger)
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), retained_generations=2, retained_branches=1)
+async def test_tip_is_read_although_an_import_after_exclude_has_drawn_another_fleet_token(core):
+    delta, *_ = await archive_fold(core)
+    disconnect_machines(core, MACHINE_IDS)
+    restore_disks(core)
+    await exclude_hub(core, "hub")
+    await commit_unconfirmed(core.client.publish_models(build_pair(9), True, True))
+
+    disconnect_machines(core, [])
+
+    await wait_until(lambda: delta.id in core.get_snapshot().ledger and not core.get_snapshot().state.get_read_back())

@@ -20,6 +20,7 @@ from cellcascade.core.store.archive_reader import (
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
+from cellcascade.delta.id_set import DeltaIdSet
 from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.manifest import Manifest, Signed
@@ -55,16 +56,21 @@ class ArchivedLedgers:
 
         An empty directory may be an unmounted volume, so only `release.expire_branches` lets the core go without it.
         """
-        ledger, state, read_numbers = Ledger(), base.state, set[int]()
-        tips, problems = await self.list_tips(base)
-        for site_id, (number, _, ref) in tips:
+        ledger, state, read_refs = Ledger(), base.state, set[BlobRef]()
+        tips, problems = await self.list_tips()
+        for site_id, (number, fleet_token, ref) in tips:
             try:
                 source = ArchiveSource(self._context, self._transport, site_id)
-                if number not in read_numbers and (data := await _read_blob(source, ref)):
-                    ledger = await asyncio.to_thread(ledger.merge_ledger, decode_ledger(data, number))
-                    read_numbers.add(number)
+                if ref not in read_refs and (data := await _read_blob(source, ref)):
+                    tip_ledger = decode_ledger(data, number)
+                    if base.released and base.released.provenance.fleet_token != fleet_token:
+                        # The horizons of a lost fleet may be above the numbers of this one. Its IDs are unique.
+                        tip_ledger = Ledger({key: DeltaIdSet(ids.ranges) for key, ids in tip_ledger.hubs.items()})
+                    ledger = await asyncio.to_thread(ledger.merge_ledger, tip_ledger)
+                    read_refs.add(ref)
             except (CallError, OSError) as error:
                 problems[site_id] = f"{site_id}: {error}"
+        read_numbers = {number for _, (number, _, ref) in tips if ref in read_refs}
         known_numbers = {*state.covered_archived_tips, *state.retained, *read_numbers}
         unread = sorted(set(state.release.archived_tips) - known_numbers)
         may_lack_unnamed_tips = state.release.has_archived_tips and bool(problems or not read_numbers)
@@ -76,16 +82,15 @@ class ArchivedLedgers:
             )
         return ledger
 
-    async def list_tips(self, base: Snapshot) -> tuple[list[tuple[str, ArchivedTip]], dict[str, str]]:
-        """Return this fleet's tips in both archives, each with its site, and the errors by site."""
+    async def list_tips(self) -> tuple[list[tuple[str, ArchivedTip]], dict[str, str]]:
+        """Return the tips in both archives, each with its site, and the errors by site."""
         found: list[tuple[str, ArchivedTip]] = []
-        problems, token = {}, base.released.provenance.fleet_token if base.released else None
+        problems = {}
         for site_id in sorted(self._context.fleet.site_ids, key=self._context.node_id.__ne__):
             min_number = 0
             try:
                 while tips := await self._fetch_tips(site_id, min_number):
-                    # The horizons of a lost fleet may be above the numbers of this one.
-                    found += [(site_id, tip) for tip in tips if token in (None, tip[1])]
+                    found += [(site_id, tip) for tip in tips]
                     min_number = tips[-1][0] + 1
             except RejectedError:  # Release 0.4.3 lists no tips.
                 continue
@@ -99,7 +104,7 @@ class ArchivedLedgers:
             return []
         min_number = min(base.ledger.get_horizon(hub.id) for hub in self._context.fleet.hubs)
         folds = await asyncio.to_thread(_read_last_folds, archive, min_number, lambda manifest: True)
-        departed = {number for _, (number, _, _) in (await self.list_tips(base))[0]}
+        departed = {number for _, (number, _, _) in (await self.list_tips())[0]}
         return [folds[number] for number in sorted(folds.keys() - departed, reverse=True)]
 
     async def mark_tips(self) -> None:

@@ -97,7 +97,7 @@ class BackupService:
             has_expired = not set(snapshot.state.retained) <= {*generations, *state.retained}
             if not is_lost or has_expired or state.validation_rows != rows:
                 raise RetryLaterError(f"{self._context.node_id} is still fetching {len(set(awaited))} blobs")
-        tips, problems = await self._archives.list_tips(snapshot)
+        tips, problems = await self._archives.list_tips()
         archived, release = {number for _, (number, _, _) in tips}, snapshot.state.release
         if not self._context.fleet.release.expire_branches:
             archived.update(release.archived_tips)

@@ -12,6 +12,9 @@ from collections.abc import Iterable, Mapping, Sequence
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.manifest import EMPTY_LEDGER, Manifest
 
+MAX_ARCHIVED_TIP_COUNT = 32
+"""Bounds `Release.archived_tips`, which every tower downloads."""
+
 
 def is_import_without_deltas(manifest: Manifest) -> bool:
     return manifest.kind == "import" and manifest.exact_ledger in (None, EMPTY_LEDGER)

@@ -6,12 +6,13 @@ import msgspec
 from msgspec.structs import replace
 
 from cellcascade.core.audit import log_command
+from cellcascade.core.policy.branches import MAX_ARCHIVED_TIP_COUNT
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.recovery.adoption import adopt_state, extend_chain
 from cellcascade.core.recovery.archived_ledgers import ArchivedLedgers
 from cellcascade.core.recovery.continuation import continue_release
 from cellcascade.core.recovery.coordinator import RecoveryCoordinator
-from cellcascade.core.recovery.merge import MAX_ARCHIVED_TIP_COUNT, complete_release, merge_shadow_runs, merge_states
+from cellcascade.core.recovery.merge import complete_release, merge_shadow_runs, merge_states
 from cellcascade.core.recovery.second_folds import list_refolded
 from cellcascade.core.store.archive_reader import TIP_DIRECTORY, get_archive
 from cellcascade.core.store.leadership import Leadership

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from cellcascade.core.policy.branches import MAX_ARCHIVED_TIP_COUNT
 from cellcascade.core.policy.state import RELEASED_SUSPECT_COUNT, CoreState
 from cellcascade.core.policy.verdicts import extend_suspects
 from cellcascade.core.recovery.field_rules import RELEASE_RULES, STATE_RULES, Rule, select_fields
@@ -19,7 +20,6 @@ from cellcascade.generation.recovery_record import RecoveryRecord
 
 RETURNED_CAUSE = "returned by a hub or a backup"
 """Marks a record that the core has made up for a generation whose own record is lost."""
-MAX_ARCHIVED_TIP_COUNT = 32
 MAX_SKIPPED_RANGE_COUNT = 4
 MAX_UNITED_COUNTS = {"archived_tips": MAX_ARCHIVED_TIP_COUNT, "skipped_ranges": MAX_SKIPPED_RANGE_COUNT}
 """A merge keeps this many of the last entries of all releases."""

@@ -8,9 +8,8 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from cellcascade.core.policy.branches import list_contained_tips
+from cellcascade.core.policy.branches import MAX_ARCHIVED_TIP_COUNT, list_contained_tips
 from cellcascade.core.polling import repeat_step
-from cellcascade.core.recovery.merge import MAX_ARCHIVED_TIP_COUNT
 from cellcascade.core.store.archive_reader import TIP_DIRECTORY, list_archived_files
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.ledger import Ledger, decode_ledger

@@ -30,5 +30,6 @@ and a reason of over 160 characters: about three at 3 Mbps with 255 classes.
 
 **Test.** `tests/core/store/test_slow_swaps.py`.
 
-**Open.** A shortened record still takes about 400 bytes, whatever its number of classes. A `retained_generations` above 64 can therefore need more than
-the least budget: about 7 Mbps for 256. One case of the test is expected to fail.
+**Third fix.** A shortened record still takes about 400 bytes, mostly field names, so 256 retained generations needed about 7 Mbps. A state above 40 kB now stores its
+history compressed, in `compressed_history`. The other fields stay plain, because a returning node of 0.5.0 compares checkpoints by their epoch. Backups stay uncompressed.
+With random losses for two decision types, 256 records then take 23 kB instead of 113. This was measured in the test, not on daemons.

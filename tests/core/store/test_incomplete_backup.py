@@ -32,6 +32,17 @@ async def test_backup_names_lost_content_and_holds_the_rest(core):
     assert await restore_backup(core.client, backup) == [2]
 
 
+@run_on_core(core_ids=SINGLE_SITE)
+async def test_backup_of_a_compressed_state_has_its_history(core, monkeypatch):
+    monkeypatch.setattr("cellcascade.core.store.state_codec.MAX_UNCOMPRESSED_STATE_BYTES", 0)
+    await publish_pair(core, 1)
+
+    index = await write_backup(core.client, VirtualDisk())
+
+    assert b"compressed_history" in core.get_snapshot().record.value
+    assert [record.generation for record in msgspec.msgpack.decode(index.state, type=CoreState).history] == [1, 2]
+
+
 def test_command_fails_only_for_an_incomplete_backup(tmp_path, monkeypatch, capsys):
     state = msgspec.msgpack.encode(CoreState(retained=(1, 2)))
     monkeypatch.setattr(recovery, "call_core", lambda *arguments: BackupIndex(state, [1, 2], []))

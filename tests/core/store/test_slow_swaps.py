@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import random
 from functools import partial
 
 import msgspec
@@ -55,22 +56,26 @@ async def commit_many_classes(core, budget_mbps, record_count=RECENT_RECORD_COUN
         core.nodes[core_id].context.fleet = fleet
     replica = core.services[await core.get_leader_id()].replica
     base = await replica.read_snapshot()
-    scores = tuple(HeadScore(decision_type, 1.0, (100,) * 255, (50,) * 255) for decision_type in DecisionType)
-    record = msgspec.structs.replace(base.state.history[0], **{f"{model}_scores": scores for model in SCORED_MODELS})
-    history = tuple(msgspec.structs.replace(record, generation=1 + index) for index in range(record_count))
+
+    def build_record(generation):
+        """Real losses and times do not compress. Only the oldest and the newest record have the same ones."""
+        generator = random.Random(generation % (record_count - 1))
+        scores = {
+            f"{model}_scores": tuple(
+                HeadScore(decision_type, generator.uniform(1, 1000), (100,) * 255, (50,) * 255)
+                for decision_type in DecisionType
+            )
+            for model in SCORED_MODELS
+        }
+        time_s = generator.uniform(1e9, 2e9)
+        return msgspec.structs.replace(base.state.history[0], generation=generation, timestamp_seconds=time_s, **scores)
+
+    history = tuple(map(build_record, range(1, 1 + record_count)))
     await replica.commit_state(base, msgspec.structs.replace(base.state, history=history))
     return fleet, replica.snapshot
 
 
-@pytest.mark.parametrize(
-    "record_count",
-    [
-        RECENT_RECORD_COUNT,
-        pytest.param(
-            256, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="each record keeps its sums")
-        ),
-    ],
-)
+@pytest.mark.parametrize("record_count", [RECENT_RECORD_COUNT, 256])
 @run_on_core()
 async def test_least_budget_carries_a_state_with_many_classes_before_etcd_gives_up(core, record_count):
     fleet, snapshot = await commit_many_classes(core, 2.5, record_count)

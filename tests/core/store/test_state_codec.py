@@ -2,7 +2,7 @@ import msgspec
 import pytest
 
 from cellcascade.core.policy.state import CoreState
-from cellcascade.core.store.state_codec import MAX_STATE_BYTES, decode_state, encode_state
+from cellcascade.core.store.state_codec import MAX_STATE_BYTES, decode_epoch, decode_state, encode_state
 from cellcascade.errors import InputError
 from cellcascade.generation.history import ReleaseRecord
 from cellcascade.model.spec import DecisionType
@@ -25,9 +25,18 @@ def test_only_scores_above_their_limit_are_omitted(encode):
 def test_oldest_scores_are_omitted_from_a_state_above_the_size_limit():
     history = tuple(build_record(number, (2**40,) * 255) for number in range(1, 257))
     data = encode_state(CoreState(history=history))
-    assert len(data) <= MAX_STATE_BYTES
-    decoded = msgspec.msgpack.decode(data, type=CoreState).history
+    assert len(msgspec.msgpack.encode(decode_state(data))) <= MAX_STATE_BYTES
+    decoded = decode_state(data).history
     assert len(decoded) == 256 and not decoded[0].tower_scores and decoded[-100:] == history[-100:]
+
+
+def test_compressed_state_is_restored_whole_and_shows_its_format_and_epoch():
+    state = CoreState(min_generation=100_001, history=tuple(build_record(key, (key,)) for key in range(1, 257)))
+    data = encode_state(state)
+
+    assert len(data) < len(msgspec.msgpack.encode(state)) / 4
+    assert decode_state(data) == state
+    assert decode_epoch(data) == 100_001 and msgspec.msgpack.decode(data)["format_version"] == state.format_version
 
 
 @pytest.mark.parametrize(

@@ -106,7 +106,7 @@ class BackupService:
         has_unnamed_tips = release.has_archived_tips or len(release.archived_tips) == MAX_ARCHIVED_TIP_COUNT
         log_command(self._context.log, peer.node_id, "backup")
         return BackupIndex(
-            snapshot.record.value,
+            msgspec.msgpack.encode(snapshot.state),
             generations,
             list(dict.fromkeys(refs)),
             archived_tips=sorted(archived.difference(generations)),

@@ -1,12 +1,13 @@
 """Encodes the core's state so that every core node can store it and decode it again."""
 
+import zlib
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
 from cellcascade.config.fleet import Fleet
-from cellcascade.core.policy.state import CoreState
+from cellcascade.core.policy.state import STATE_FORMAT_VERSION, CoreState
 from cellcascade.core.store.etcd.tunnel import compute_transfer_time_s
 from cellcascade.errors import InputError
 from cellcascade.generation.history import SCORED_MODELS, ReleaseRecord
@@ -18,10 +19,14 @@ MAX_DETAILED_HISTORY_BYTES = 128 << 10
 MAX_DETAILED_TRANSFER_S = 0.5
 """A swap carries two states to etcd's leader and back, while the sites' heartbeats wait. etcd ends it after 8 s."""
 MAX_SHORT_REASON_LENGTH = 160
+MAX_UNCOMPRESSED_STATE_BYTES = 40_000
+"""The least budget swaps 43 kB before etcd's timeout. A larger state has its history compressed."""
 
 
 class _StateOutline(msgspec.Struct, frozen=True):
     min_generation: int = 1
+    compressed_history: bytes = b""
+    """It replaces `history`. The other fields stay readable, so that an earlier release can compare and refuse them."""
 
 
 def compute_max_detailed_bytes(fleet: Fleet) -> int:
@@ -70,11 +75,18 @@ def encode_state(state: CoreState) -> bytes:
         data = msgspec.msgpack.encode(fields)
     if len(data) > MAX_STATE_BYTES:
         raise InputError(f"the core's state would take {len(data):,} bytes; the limit is {MAX_STATE_BYTES:,}")
+    if len(data) > MAX_UNCOMPRESSED_STATE_BYTES and state.format_version == STATE_FORMAT_VERSION:
+        fields = msgspec.msgpack.decode(data, type=dict[str, msgspec.Raw])
+        history = zlib.compress(fields.pop("history"))
+        return msgspec.msgpack.encode({**fields, "compressed_history": history})
     return data
 
 
 def decode_state(data: bytes) -> CoreState:
     """Omit the scores that exceed their limits, which releases up to 0.3.0 could commit."""
+    if data and (history := msgspec.msgpack.decode(data, type=_StateOutline).compressed_history):
+        encoded_fields = msgspec.msgpack.decode(data, type=dict[str, msgspec.Raw])
+        data = msgspec.msgpack.encode({**encoded_fields, "history": msgspec.Raw(zlib.decompress(history))})
     try:
         return msgspec.msgpack.decode(data, type=CoreState) if data else CoreState()
     except msgspec.ValidationError:

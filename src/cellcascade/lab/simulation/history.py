@@ -10,6 +10,7 @@ from cellcascade.config.fleet import Fleet, Role
 from cellcascade.core.policy.state import CoreState
 from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.replica import decode_manifest_list
+from cellcascade.core.store.state_codec import decode_state
 from cellcascade.delta.records import Receipt
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.signing import compute_manifest_hash
@@ -53,7 +54,7 @@ class SimulatedArchive(Archive):
         records = [record for record in records if record.freshness is Freshness.CURRENT]
         if 2 * len(records) < len(fleet.cores) or len({record.epoch for record in records}) > 1:
             return None
-        return msgspec.msgpack.decode(max(records).value, type=CoreState)
+        return decode_state(max(records).value)
 
     def read_chain(self, fleet: Fleet, served_hashes: Mapping[int, str]) -> int | None:
         """Update the committed generations, and return the core's head; None while the core has no current state."""

@@ -11,7 +11,7 @@ softmax, and keeps the zeros of a final product. A mask that varies between any 
 lineage inherits. Treating every 0 as a mask was rejected: a forest's unanimous votes could never be softened or learned from. A
 gap that grows with an outlying value does not count, or one broken sensor would remove the fallback model for good.
 
-**Cost.** A masking model has no fallback model, so its shed rows get errors. A hub model whose logits are over 85 apart overrides
-its hub weight. A mask that no row has shown is unknown to the distillation.
+**Cost.** A masking model has no fallback model, so its shed rows get errors.
+A mask that no row has shown is unknown to the distillation.
 
 **Test.** The tests of masks in `tests/model/test_served_actions.py`.

@@ -5,6 +5,7 @@ import itertools
 from unittest import mock
 
 import numpy as np
+import onnx.parser
 import pytest
 from msgspec import convert, msgpack
 from msgspec.structs import replace
@@ -16,7 +17,7 @@ from cellcascade.core.validation.model_checks import validate_import
 from cellcascade.core.validation.recent_rows import LearningState, weight_equally
 from cellcascade.errors import InputError
 from cellcascade.lab.bench.quality.fleet import LearningFleet
-from cellcascade.model.format.files import read_model_pair, write_model_pair
+from cellcascade.model.format.files import read_model, read_model_pair, write_model_pair
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.format.schema_file import SchemaFile
 from cellcascade.model.onnx.combination import combine_heads
@@ -33,6 +34,7 @@ from cellcascade.model.schema import OutputSpec, create_implicit_schema
 from cellcascade.model.serving import gate as gate_module
 from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import HeadSoftmax
+from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import DecisionType, Gate, Head, LabelledRows, ModelPair
 from cellcascade.model.training.action_costs import compare_costs, find_regression
 from cellcascade.model.training.distillation import attach_fallback_models
@@ -51,6 +53,9 @@ MASKED_OUTPUTS = {
     "logits": "handoff = Where(is_available, scores, lowest)",
     "softmax": "logits = Where(is_available, scores, lowest) handoff = Softmax(logits)",
     "product": "all = Softmax(scores) kept = Mul(all, flags) total = ReduceSum(kept, one) handoff = Div(kept, total)",
+    "reshaped": "logits = Where(is_available, scores, lowest) all = Softmax(logits) handoff = Flatten(all)",
+    "ensemble": """logits = Where(is_available, scores, lowest) doubled = Add(logits, logits) first = Softmax(logits)
+        second = Softmax(doubled) handoff = Mean(first, second)""",
 }
 
 
@@ -130,6 +135,45 @@ def test_masked_class_is_never_the_action(tmp_path, form):
     assert pair.gates[0].has_masked_classes and not pair.gates[0].fallback
 
 
+@pytest.mark.parametrize(
+    ("column_count", "output"),
+    [
+        (1, "logit = Where(is_available, score, lowest) handoff = Sigmoid(logit)"),
+        (
+            2,
+            "all = Sigmoid(score) p = Where(is_available, all, zero) q = Sub(unit, p) handoff = Concat<axis = 1>(q, p)",
+        ),
+    ],
+)
+def test_mask_of_a_binary_model_prevents_a_fallback_model(tmp_path, column_count, output):
+    text = f"""(float[N, 4] x) => (float[N, {column_count}] handoff) <int64[1] first = {{0}}, int64[1] last = {{3}},
+        float lowest = {{-1e9}}, float zero = {{0}}, float unit = {{1}}> {{
+        score = Gather<axis = 1>(x, first) flag = Gather<axis = 1>(x, last) is_available = Less(flag, unit)
+        {output} }}"""
+    (gate,) = attach_fallback_models(import_graph(tmp_path, text), draw_handoff_rows(1000, seed=0)).gates
+    assert gate.has_masked_classes and not gate.fallback
+
+
+@pytest.mark.parametrize("temperature", [0.25, 1, 8])
+@pytest.mark.parametrize(("gap", "is_masked"), [(30, False), (100, False), (999, False), (1000, True), (np.inf, True)])
+def test_only_the_logit_gap_decides_whether_a_class_is_masked(temperature, gap, is_masked):
+    output = OutputSpec("handoff", ("stay", "move", "measure"), ((0, 4, 1), (4, 0, 1), (1, 1, 0)))
+    schema = replace(create_implicit_schema(1, {"handoff": 3}), outputs=(output,))
+    gates = [Gate(DecisionType.HANDOFF, 0.1, temperature, temperature, hub_weight=1 / 32)]
+    gate, logits = ConfidenceGate([Head(DecisionType.HANDOFF, 3)], gates, schema), np.float32([[0, 0, -gap]])
+    assert gate.answer_rows(logits, [0], logits)[0][2] == (0 if is_masked else 2)
+    (hub,) = gate.compute_hub_probabilities(logits, np.uint8([0])).tolist()
+    assert gate.blend_row([0.1, 0.1, 0.8], hub, 0)[2] == pytest.approx(0 if is_masked else 0.775, abs=1e-3)
+
+
+def test_constant_factor_is_no_mask_in_a_converted_opset(tmp_path):
+    text = """<ir_version: 8, opset_import: ["": 11]> model (float[N, 2] x) => (float[N, 2] handoff)
+        <float[2] factors = {1, 1}> { votes = Hardmax(x) handoff = Mul(votes, factors) }"""
+    onnx.save(onnx.parser.parse_model(text), path := tmp_path / "model.onnx")
+    logits = compute_all_logits(read_model([str(path)]).model, np.float32([[1, 0]]))
+    assert logits[0, 1] == pytest.approx(np.log(1e-6))
+
+
 def test_blend_keeps_the_mask_of_either_model():
     gate = ConfidenceGate([Head(DecisionType.HANDOFF, 3)], [Gate(DecisionType.HANDOFF, 0.1, 1, 1, hub_weight=0.5)])
     masked, unmasked = [0.5, 0.5, 0.0], [0.01, 0.01, 0.98]
@@ -174,6 +218,23 @@ def test_kept_tower_model_keeps_its_weights_and_temperature_on_few_rows(tmp_path
     loaded = load_onto(released, hub=[write_classifier(tmp_path / "hub.onnx", None)])
     (gate,) = calibrate_pair(loaded.pair, draw_rare_rows(400, seed=3), SETTINGS, loaded.list_kept_gates()).gates
     assert (gate.tower_class_weights, gate.tower_temperature) == (released.gates[0].tower_class_weights, 1.5)
+
+
+@pytest.mark.parametrize("row_count", [50, 1000])
+@pytest.mark.parametrize("has_new_hub", [False, True])
+def test_kept_type_is_not_recalibrated_for_costs_that_are_already_released(row_count, has_new_hub):
+    def declare_type_costs(pair, name, costs):
+        return declare_schema(pair, convert({"outputs": {name: {"action_costs": costs}}}, SchemaFile))
+
+    released, rows = declare_type_costs(get_trained_pair(), "interference", COSTS), draw_rows(3000, seed=1)
+    rows = select_rows(rows, (rows.decision_types == 0) | (rows.decision_types.cumsum() <= row_count))
+    kept_gates = load_onto(released).list_kept_gates()
+    if has_new_hub:
+        del kept_gates[DecisionType.HANDOFF, True]
+    pair = released if has_new_hub else declare_type_costs(released, "handoff", NEIGHBOUR_COSTS)
+    handoff, interference = calibrate_pair(pair, rows, SETTINGS, kept_gates, released.schema).gates
+    assert (interference.threshold, interference.deferral) == (released.gates[1].threshold, released.gates[1].deferral)
+    assert handoff.threshold != released.gates[0].threshold
 
 
 def test_few_rare_rows_do_not_show_that_a_model_has_no_weights():

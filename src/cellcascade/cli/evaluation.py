@@ -68,12 +68,12 @@ def evaluate_models(
     settings = load_fleet(fleet).learning if fleet.exists() or fleet != DEFAULT_FLEET_PATH else LearningSettings()
     schema_file, rows_file = read_schema_file(schema), RowsFile(rows_path)
     calibration_file = None if calibration_rows is None else RowsFile(calibration_rows)
-    kept_gates, compared_parts = {}, []
+    kept_gates, current, compared_parts = {}, None, []
     if tower or hub:
         arguments = schema_file, calibration_file or rows_file, settings, fetch_schema
         fetch_model = None if tower and hub else released.fetch_model
         loaded = load_model_pair(tower or (), hub or (), *arguments, fetch_model=fetch_model)
-        pair, kept_gates = loaded.pair, loaded.list_kept_gates()
+        pair, kept_gates, current = loaded.pair, loaded.list_kept_gates(), loaded.current
         compared_parts = sorted(
             {*loaded.compare_with_frameworks(rows_file), *loaded.compare_with_frameworks(calibration_file)}
         )
@@ -82,7 +82,7 @@ def evaluate_models(
             call_core(fleet, credentials, lambda client: client.fetch_models(generation)), schema_file
         )
     if calibration_file:
-        pair = calibrate_pair(pair, calibration_file.parse_rows(pair.schema), settings, kept_gates)
+        pair = calibrate_pair(pair, calibration_file.parse_rows(pair.schema), settings, kept_gates, current)
     rows = rows_file.parse_rows(pair.schema)
     check_rows(rows, pair.hub.spec)
     answers = PairAnswers(pair, rows)

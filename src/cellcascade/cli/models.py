@@ -213,7 +213,7 @@ def publish_models(
         if current and not allow_breaking_schema:
             pair = publication.ensure_compatible_schema(pair, current, rows)
         if rows is not None:
-            pair = publication.calibrate_pair(pair, rows, settings.learning, loaded.list_kept_gates())
+            pair = publication.calibrate_pair(pair, rows, settings.learning, loaded.list_kept_gates(), current)
         if confirm_class_weights:
             pair = confirm_weights(pair)
         if rows is not None and not skip_validation:

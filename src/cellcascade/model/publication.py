@@ -34,7 +34,6 @@ from cellcascade.model.spec import DecisionType, Gate, LabelledRows, Model, Mode
 from cellcascade.model.training.action_costs import check_action_costs
 from cellcascade.model.training.calibration import MIN_CALIBRATION_ROWS, Part, calibrate_gates
 from cellcascade.model.training.class_order import check_class_order, check_labelled_order
-from cellcascade.model.training.deferral import has_current_costs
 from cellcascade.model.training.distillation import attach_fallback_models, replace_teacher
 from cellcascade.model.training.evaluation import PairAnswers, compute_model_probabilities, is_better_than_constant
 from cellcascade.model.training.input_transform import compute_typical_row
@@ -199,19 +198,26 @@ def _describe_default_failure(pair: ModelPair, current: Schema, rows: LabelledRo
 
 
 def calibrate_pair(
-    pair: ModelPair, rows: LabelledRows, settings: LearningSettings, kept_gates: Mapping[Part, Gate] | None = None
+    pair: ModelPair,
+    rows: LabelledRows,
+    settings: LearningSettings,
+    kept_gates: Mapping[Part, Gate] | None = None,
+    released_schema: Schema | None = None,
 ) -> ModelPair:
     """Fit the gates to `rows`. A part in `kept_gates` keeps its class weights and its temperature.
 
-    A decision type with both parts kept needs no rows. Rows recalibrate it only if its costs change, or no model does.
+    A decision type with both parts kept needs no rows. Rows recalibrate it only if its costs differ from those of
+    `released_schema`, or if nothing changes in any decision type.
     """
     kept_gates = kept_gates or {}
-    has_new_model = len(kept_gates) < 2 * len(pair.gates)
+    kept_types = [item for item in DecisionType if {(item, False), (item, True)} <= kept_gates.keys()]
+    schemas = pair.schema, released_schema or pair.schema
+    unchanged_types = [
+        item for item in kept_types if len({schema.get_output(item.label).action_costs for schema in schemas}) == 1
+    ]
+    has_change = len(unchanged_types) < len(pair.gates)
     fixed_types = [
-        gate.decision_type
-        for gate in pair.gates
-        if {(gate.decision_type, False), (gate.decision_type, True)} <= kept_gates.keys()
-        and (gate.decision_type not in rows.decision_types or (has_new_model and has_current_costs(gate, pair.schema)))
+        item for item in kept_types if item not in rows.decision_types or (has_change and item in unchanged_types)
     ]
     _check_calibration_rows(rows, pair, fixed_types)
     tower, hub = (fit_adapter_scaling(model, rows.features) for model in (pair.tower, pair.hub))

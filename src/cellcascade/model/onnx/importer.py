@@ -187,6 +187,7 @@ def _convert_nodes(file: OnnxFile, scope: str, opset_version: int, schema: Schem
         nodes.add_node("Cast", _add_unpacking(nodes, name, item), to=value.type.tensor_type.elem_type)
         nodes[-1].output[0] = value.name
     nodes.extend(graph.node)
+    del graph.input[len(file.inputs) :]  # `convert_opset` lists the tensors there, which are constants.
     analyzer = OutputAnalyzer(graph)
     for output in file.outputs:
         logits = _add_logits(nodes, prefix + output.name, file.probe.outputs[output.name].shape[1:], output, analyzer)
@@ -235,14 +236,15 @@ def _add_logits(
     nodes: NodeList, name: str, row_shape: tuple[int, ...], output: OnnxOutput, analyzer: OutputAnalyzer
 ) -> str:
     """A probability of 0 masks its class after a softmax or a mask. That of a tree or a rounded sigmoid does not."""
-    if row_shape == (output.head.class_count,) and (logits := analyzer.find_softmax_input(name)):
-        return nodes.add_node("Cast", logits, to=TensorProto.FLOAT)
-    has_mask = analyzer.has_probability_mask(name)
+    column_count = max(row_shape, default=1)
+    if output.kind == "probabilities" and (logits := analyzer.find_activation_input(name, column_count)):
+        return _add_activation_logits(nodes, logits, column_count)
+    has_mask = analyzer.has_probability_mask(name, column_count)
     name = nodes.add_node("Cast", name, to=TensorProto.FLOAT)
     if len(row_shape) != 1:
-        name = nodes.add_node("Reshape", name, np.array([-1, max(row_shape, default=1)]))
+        name = nodes.add_node("Reshape", name, np.array([-1, column_count]))
     if output.positive_column is not None:
-        if max(row_shape, default=1) > 1:
+        if column_count > 1:
             name = nodes.add_column_slice(name, output.positive_column, output.positive_column + 1)
         if output.kind == "probabilities":
             negative = nodes.add_node("Sub", np.ones((), np.float32), name)
@@ -259,6 +261,16 @@ def _add_logits(
     return nodes.add_node(
         "Add", logits, nodes.add_node("Where", nodes.add_node("Equal", name, zero), _MASKED_LOGIT, zero)
     )
+
+
+def _add_activation_logits(nodes: NodeList, name: str, column_count: int) -> str:
+    """A sigmoid's input z becomes `-relu([z, -z])`, which is defined for an infinite z, and which LiteRT computes."""
+    name = nodes.add_node("Reshape", nodes.add_node("Cast", name, to=TensorProto.FLOAT), np.array([-1, column_count]))
+    if column_count > 1:
+        return name
+    minus_one = np.array(-1, np.float32)
+    signed = nodes.add_node("Concat", name, nodes.add_node("Mul", name, minus_one), axis=1)
+    return nodes.add_node("Mul", nodes.add_node("Relu", signed), minus_one)
 
 
 def _add_tie_break(nodes: NodeList, logits: str, label: str, output: OnnxOutput) -> None:

@@ -12,7 +12,8 @@ from cellcascade.model.onnx.graph import get_attributes
 OutputKind = Literal["logits", "probabilities"]
 
 _COPY_OPERATORS = ("Identity", "Cast")
-_LABEL_COPY_OPERATORS = ("Reshape", "Flatten", "Squeeze", "Unsqueeze", "Concat", *_COPY_OPERATORS)
+_RESHAPE_OPERATORS = ("Reshape", "Flatten", "Squeeze", "Unsqueeze", *_COPY_OPERATORS)
+_LABEL_COPY_OPERATORS = ("Concat", *_RESHAPE_OPERATORS)
 _PROBABILITY_OPERATORS = ("Softmax", "Hardmax", "Sigmoid", "HardSigmoid", "Exp", "Equal")
 _CLASSIFIER_OPERATORS = ("LinearClassifier", "SVMClassifier", "TreeEnsembleClassifier")
 _REGRESSOR_OPERATORS = ("LinearRegressor", "SVMRegressor", "TreeEnsembleRegressor", "TreeEnsemble")
@@ -36,6 +37,7 @@ class OutputAnalyzer:
         self._producers = {name: node for node in graph.node for name in node.output}
         self._input_names = {value.name for value in graph.input}
         self._get_source_kinds = functools.cache(self._find_source_kinds)
+        self._has_only_softmaxes = functools.cache(self._is_softmax_mixture)
 
     def infer_kind(self, name: str) -> OutputKind | None:
         """Return None if the operators do not determine the kind of the value `name`."""
@@ -49,16 +51,19 @@ class OutputAnalyzer:
         node = self._find_producer(name)
         return node if node.op_type in _CLASSIFIER_OPERATORS else None
 
-    def find_softmax_input(self, name: str) -> str | None:
-        """Return the logits of which the matrix `name` is the softmax."""
-        node = self._find_producer(name)
-        return node.input[0] if node.op_type == "Softmax" and get_attributes(node).get("axis", -1) in (1, -1) else None
+    def find_activation_input(self, name: str, column_count: int) -> str | None:
+        """Return the logits, in any shape, of which `name` is the softmax, or with one column the sigmoid."""
+        node = self._find_producer(name, _RESHAPE_OPERATORS)
+        return node.input[0] if node.op_type == ("Sigmoid" if column_count == 1 else "Softmax") else None
 
-    def has_probability_mask(self, name: str) -> bool:
-        """Whether the probabilities `name` pass through a product or a selection that depends on other values."""
+    def has_probability_mask(self, name: str, column_count: int) -> bool:
+        """Whether a 0 in the probabilities `name` is a mask: of a product or selection with others, or of softmaxes."""
         node = self._find_producer(name, ("Div", *_SELECTION_OPERATORS))
-        operand_count = sum(bool(self._get_source_kinds(item)) for item in node.input)
-        return node.op_type == "Where" or (node.op_type == "Mul" and operand_count == 2)
+        if node.op_type == "Concat" and self._is_normalization(node):
+            return self.has_probability_mask(node.input[1], column_count=1)
+        is_product = node.op_type == "Where" or (node.op_type == "Mul" and len(self._list_operands(node)) == 2)
+        # The complement of a single column is 0 wherever that column rounds to 1.
+        return is_product or (column_count > 1 and self._has_only_softmaxes(name))
 
     def is_log_probability(self, name: str) -> bool:
         """The logarithm of a quotient is taken for log odds."""
@@ -88,6 +93,16 @@ class OutputAnalyzer:
         if node.op_type in _COMBINATION_OPERATORS:
             return {kind for input_name in node.input for kind in self._get_source_kinds(input_name)}
         return {"logits"}
+
+    def _is_softmax_mixture(self, name: str) -> bool:
+        node = self._find_producer(name, _SELECTION_OPERATORS)
+        if node.op_type in ("Add", "Sum", "Mean", "Mul", "Div", "Concat"):
+            return all(map(self._has_only_softmaxes, self._list_operands(node)))
+        return bool(node.op_type == "Softmax")
+
+    def _list_operands(self, node: onnx.NodeProto) -> list[str]:
+        """Return the inputs of `node` that are not constant."""
+        return [name for name in node.input if self._get_source_kinds(name)]
 
     def _is_normalization(self, node: onnx.NodeProto) -> bool:
         """Whether `node` computes `x / sum(x)` or `[1 - p, p]`."""

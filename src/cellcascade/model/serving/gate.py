@@ -14,14 +14,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.model.schema import MAX_CLASS_COUNT, Schema
-from cellcascade.model.serving.heads import HeadSoftmax
+from cellcascade.model.serving.heads import MIN_MASKED_LOGIT_GAP, MIN_UNMASKED_SCORE, HeadSoftmax
 from cellcascade.model.spec import DecisionType, Floats, Gate, Head
 
 _SLICE_ROWS = 128  # The lists of many rows would make the garbage collector slow.
 _MIN_COST = 1e-30
 _MAX_ROUNDING_ERROR = 1e-6  # Of a confidence in float32.
+_MIN_UNMASKED_WEIGHT = exp(MIN_UNMASKED_SCORE)
 _MIN_UNMASKED_PROBABILITY = 1e-37
-"""Below this, float32 underflows. Such a class is masked, and is never the action, however cheap."""
+"""Only a masked class has less. It is never the action, however cheap."""
 _MAX_LOOP_CLASS_COUNT = 8
 
 FAILED_ACTION = MAX_CLASS_COUNT
@@ -108,7 +109,10 @@ class ConfidenceGate:
                     second_highest = logit
             total, weights, probabilities = 0.0, [], []  # In Python 3.11, a comprehension costs a function call.
             for logit in head_logits:
-                weights.append(weight := exp((logit - highest) * scale))
+                weight = exp((logit - highest) * scale)
+                if weight < _MIN_UNMASKED_WEIGHT and highest - logit < MIN_MASKED_LOGIT_GAP:
+                    weight = _MIN_UNMASKED_WEIGHT
+                weights.append(weight)
                 total += weight
             for weight in weights:
                 probabilities.append(weight / total)

@@ -7,14 +7,23 @@ from numpy.typing import NDArray
 
 from cellcascade.model.spec import DecisionType, Floats, Head, LabelledRows, SoftLabelledRows
 
+MIN_MASKED_LOGIT_GAP = 1000
+"""A model masks a class whose logit is this far below the highest."""
+MIN_UNMASKED_SCORE = -69.0
+"""The lowest calibrated logit of any other class, relative to the highest. Its exponential, 1e-30, fits float32."""
+
 _MIN_PROBABILITY = 1e-7
 
 
 class HeadSoftmax:
-    """Probabilities have `class_count` columns, the most of any head. Columns beyond a row's head are zero."""
+    """Probabilities have `class_count` columns, the most of any head. Columns beyond a row's head are zero.
+
+    With `temperatures` they are served probabilities, which are 0 only for a masked class, never through underflow.
+    """
 
     def __init__(self, heads: Sequence[Head], temperatures: Mapping[DecisionType, float] | None = None) -> None:
         self.class_count = max(head.class_count for head in heads)
+        self._is_calibrated = temperatures is not None
         self._logit_count = sum(head.class_count for head in heads)
         self._columns = np.zeros((self.class_count, len(DecisionType)), np.intp)
         self._padding = np.full((self.class_count, len(DecisionType)), -np.inf, np.float32)
@@ -36,7 +45,10 @@ class HeadSoftmax:
         scores = logits.take(self._compute_flat_indices(decision_types))
         scores += self._padding.take(decision_types, axis=1)
         scores -= np.maximum.reduce(scores)
-        scores *= self._scales.take(decision_types)
+        if self._is_calibrated:
+            is_unmasked = scores > -MIN_MASKED_LOGIT_GAP
+            scores *= self._scales.take(decision_types)
+            np.maximum(scores, MIN_UNMASKED_SCORE, out=scores, where=is_unmasked)
         np.exp(scores, out=scores)
         scores /= np.add.reduce(scores)
         return np.ascontiguousarray(scores.T)

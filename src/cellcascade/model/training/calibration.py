@@ -166,10 +166,11 @@ class _GateFitter:
         A temperature moves the probabilities of a rare class across the thresholds that action costs set, so the loss
         alone cannot decide. That of `gate` stays if sampling noise can explain the gain over it.
         """
-        softmax, logits = HeadSoftmax(self._heads), self._hub_logits if for_hub else self._tower_logits
+        logits = self._hub_logits if for_hub else self._tower_logits
 
         def compute_probabilities(temperature: float) -> Floats:
-            return softmax.compute_probabilities(logits / np.float32(temperature), self._rows.decision_types)
+            softmax = HeadSoftmax(self._heads, {gate.decision_type: temperature})
+            return softmax.compute_probabilities(logits, self._rows.decision_types)
 
         def evaluate_temperature(temperature: float) -> Floats:
             return compute_losses(compute_probabilities(temperature), self._rows, [gate], for_hub)

@@ -133,11 +133,6 @@ class _Selection(NamedTuple):
         return comparison.increase > max(min_increase, comparison.standard_error)
 
 
-def has_current_costs(gate: Gate, schema: Schema) -> bool:
-    """Return whether `gate` was calibrated with the action costs of `schema`."""
-    return (gate.deferral or _NO_RULE).margin_costs == _list_margin_costs(schema.get_output(gate.decision_type.label))
-
-
 def _list_margin_costs(output: OutputSpec) -> tuple[tuple[float, ...], ...]:
     """Return the cost of each distinct action beyond the cheapest one, by label. Equal actions would always tie."""
     if not output.action_costs or len(output.class_names) > _MAX_COST_CLASS_COUNT:

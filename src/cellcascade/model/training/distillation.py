@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from cellcascade.errors import InputError
 from cellcascade.model.litert.marker import set_litert_marker
 from cellcascade.model.serving.fallback import FallbackHead, FallbackModel, HeadRuntime, scale_inputs
-from cellcascade.model.serving.heads import HeadSoftmax
+from cellcascade.model.serving.heads import MIN_MASKED_LOGIT_GAP, HeadSoftmax
 from cellcascade.model.serving.mlp import create_mlp, list_layers
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import DecisionType, Floats, Gate, Head, LabelledRows, Model, ModelPair, SoftLabelledRows
@@ -29,8 +29,6 @@ _STEP_COUNT, _BATCH_ROWS, _LEARNING_RATE, _WEIGHT_DECAY = 300, 128, 0.03, 0.02
 _SPREAD_COUNT = 2
 """An input is nearly linear within this many standard deviations."""
 _MIN_OUTLIER_SPREAD_COUNT = 25
-_MIN_MASKED_LOGIT_GAP = 1000
-"""The tower model excludes a class whose logit is this far below the highest."""
 
 
 def attach_fallback_models(pair: ModelPair, rows: LabelledRows) -> ModelPair:
@@ -85,7 +83,7 @@ def _replace_fallback(pair: ModelPair, head: Head, gate: Gate, features: Floats)
 def _has_varying_mask(pair: ModelPair, head: Head, features: Floats) -> bool:
     """A gap that grows with an outlying value, such as a sentinel in a dense layer, is no mask."""
     features, gaps = _select_answered_rows(pair, head, features)
-    is_masked = gaps >= _MIN_MASKED_LOGIT_GAP
+    is_masked = gaps >= MIN_MASKED_LOGIT_GAP
     if (is_masked == is_masked[:1]).all():
         return False
     offsets, scales = compute_robust_scaling(features)
@@ -131,7 +129,7 @@ def _distill_head(pair: ModelPair, head: Head, gate: Gate, features: Floats) -> 
     data = msgspec.msgpack.encode(FallbackHead(teacher_hash, tuple(columns.tolist()), *arrays))
     model = FallbackModel([head], [replace(gate, fallback=data)], pair.schema)
     _, confidence, actions = model.answer_rows(np.full(len(features), head.decision_type, np.uint8), features)
-    is_safe = np.isfinite(confidence).all() and gaps[np.arange(len(gaps)), actions].max() < _MIN_MASKED_LOGIT_GAP
+    is_safe = np.isfinite(confidence).all() and gaps[np.arange(len(gaps)), actions].max() < MIN_MASKED_LOGIT_GAP
     return data if is_safe else b""
 
 

@@ -62,3 +62,16 @@ def test_tower_unit_closes_the_stored_sockets_only_after_a_failure(tmp_path):
         for result in ("success", "exit-code")
     ]
     assert outputs == ["", "FDSTOREREMOVE=1 FDNAME=handover\n"]
+
+
+def test_reload_creates_the_directory_of_a_watermark_drop_in(tmp_path):
+    unit = render_units(build_fleet())["cellcascade-tower@.service"].replace("\\\n", "")
+    command = re.findall(r"^ExecReload=(.*)", unit, re.M)[0].removeprefix("+")
+    (tmp_path / "install").write_text('#!/bin/sh\necho "$@"')
+    (tmp_path / "install").chmod(0o755)
+    arguments = shlex.split(command.replace("$$", "$"))
+    outputs = [
+        subprocess.check_output(arguments, env={"PATH": tmp_path, "WATERMARK_OPTION": option}, text=True)
+        for option in ("", "--watermark-directory=/mnt/a")
+    ]
+    assert outputs == ["", "-d -o cellcascade -m 700 /mnt/a/%i\n"]

@@ -50,6 +50,9 @@ WantedBy=multi-user.target
 """
 
 TOWER_SETTINGS = f"""\
+# A reload skips ExecStartPre, which creates the directory of a new watermark drop-in.
+ExecReload=+/bin/sh -c \\
+    '[ -z "$$WATERMARK_OPTION" ] || install -d -o cellcascade -m 700 "$${{WATERMARK_OPTION#*=}}/%i"'
 # A reload starts a new process, which takes over from the running one and becomes the main process.
 ExecReload={COMMAND.format(role=Role.TOWER)} --detach
 NotifyAccess=all

@@ -18,10 +18,14 @@ def store_socket(stored: socket.socket) -> bool:
     return _send_notification(f"FDSTORE=1\nFDNAME={_STORE_NAME}\nFDPOLL=0", stored.fileno())
 
 
+def remove_stored_socket() -> None:
+    _send_notification(f"FDSTOREREMOVE=1\nFDNAME={_STORE_NAME}")
+
+
 def take_stored_socket() -> socket.socket | None:
+    """Until `remove_stored_socket`, systemd keeps the socket for the next process too."""
     if os.environ.pop("LISTEN_PID", "") != str(os.getpid()) or os.environ.get("LISTEN_FDNAMES") != _STORE_NAME:
         return None
-    _send_notification(f"FDSTOREREMOVE=1\nFDNAME={_STORE_NAME}")
     os.set_inheritable(_FIRST_PASSED_DESCRIPTOR, False)
     stored = socket.socket(fileno=_FIRST_PASSED_DESCRIPTOR)
     os.register_at_fork(after_in_child=stored.close)

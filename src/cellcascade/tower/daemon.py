@@ -203,7 +203,7 @@ class Tower:
 
     def share_listeners(self, send_state: SendState) -> None:
         if listener := self.service.listener.listener:
-            send_state(NativeListenerState(), listener.fileno())
+            send_state(NativeListenerState(self.service.arrival_clock.get_accept_bound_ns()), listener.fileno())
         self.endpoints.share_listeners(send_state)
 
     async def release_connections(self, send_state: SendState, has_successor: bool) -> None:
@@ -245,7 +245,7 @@ class Tower:
         adopted.setblocking(False)
         match state:
             case NativeListenerState():
-                self.service.listener.listener = adopted
+                self.service.listener.listener, self.service.listener.adopted_empty_ns = adopted, state.empty_ns
             case NativeConnectionState():
                 self.service.listener.adopt_connection(adopted, state)
             case HttpListenerState():

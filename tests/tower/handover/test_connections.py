@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import signal
 import socket
 from collections import Counter
@@ -10,7 +11,15 @@ from http.client import HTTPResponse
 import numpy as np
 import pytest
 
-from cellcascade.protocol.client import FrameDecoder, FrameKind, build_requests, encode_frame, get_decision_dtype
+from cellcascade.errors import InputError
+from cellcascade.protocol.client import (
+    FrameDecoder,
+    FrameKind,
+    Source,
+    build_requests,
+    encode_frame,
+    get_decision_dtype,
+)
 from tests.cascade import FEATURE_COUNT, compute_expected, create_pair, draw_features
 from tests.waiting import block_until
 
@@ -149,10 +158,37 @@ def test_sockets_wait_in_the_descriptor_store_of_systemd(tower):
     (new := tower.connect_socket()).sendall(encode_requests([3]))
     patch = f'os.dup2({descriptor}, 3); os.environ.update(LISTEN_PID=str(os.getpid()), LISTEN_FDNAMES="handover")'
     patch += '; resolve_name("cellcascade.tower.handover.successor")._STORED_SOCKETS_TIMEOUT_S = 60'
+    interruption = f'; signal_before("cli.daemons", "run_daemon", {signal.SIGTERM})'
+    assert tower.start_process(patch=patch + interruption, env=environment, pass_fds=[descriptor]).wait(60)
+    assert not select.select([manager], [], [], 0)[0]  # The interrupted start has left the sockets in the store.
+    # An adopted connection can start the arrival clock before the first accept.
+    patch += '; resolve_name("cellcascade.tower.api.arrival_clock:ArrivalClock").get_accept_bound_ns'
+    patch += " = lambda clock: clock._get_time_ns()"
     tower.start_serving(patch=patch, env=environment, pass_fds=[descriptor])
-    assert [read_records(connection, 1)[0][0]["request_id"] for connection in (native, new)] == [2, 3]
+    records = [read_records(connection, 1)[0][0] for connection in (native, new)]
+    assert [(item["request_id"], item["source"]) for item in records] == [
+        (2, Source.LOCAL_FALLBACK),
+        (3, Source.LOCAL_FALLBACK),
+    ]
     read_response(http, stream)
     assert manager.recv(100).split() == [b"FDSTOREREMOVE=1", b"FDNAME=handover"]
 
     assert tower.start_process("--detach", env=environment).wait(60) == 0
     assert manager.recv(100) == b"MAINPID=%d" % tower.read_events("handover_committed")[0]["successor_pid"]
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the descriptor store holds only sockets")
+def test_restart_keeps_the_outcome_window(tower):
+    manager = tower.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+    manager.bind(address := str(tower.directory / "notify"))
+    manager.settimeout(60)
+    predecessor = tower.start_serving(env=os.environ | {"NOTIFY_SOCKET": address})
+    with tower.connect_client() as client:
+        decision = client.request_decision(0, FEATURES[0])
+        predecessor.terminate()
+        _, (descriptor,), _, _ = socket.recv_fds(manager, 100, 1)
+        tower.callback(os.close, descriptor)
+        assert predecessor.wait(60) == 0
+        patch = f'os.dup2({descriptor}, 3); os.environ.update(LISTEN_PID=str(os.getpid()), LISTEN_FDNAMES="handover")'
+        tower.start_serving(patch=patch, pass_fds=[descriptor])
+        client.report_outcomes_by_id([decision.request_id], [1])

@@ -132,6 +132,9 @@ class ClientConnection:
         elif self._unsent and not was_blocked:
             self._loop.add_writer(self.socket.fileno(), self._handle_writable)
 
+    def set_earliest_arrival(self, time_ns: int) -> None:
+        self.earliest_arrival_ns = self._empty_ns = time_ns
+
     def can_export(self) -> bool:
         """An unwritable connection is read to its end instead."""
         return self.is_writable and not (self.backlog and self.is_readable) and not self.held_outcomes
@@ -250,6 +253,8 @@ class ClientListener:
         self._connections: list[ClientConnection] = []
         self.listener: socket.socket | None = None
         """The caller may set a predecessor's before `run`."""
+        self.adopted_empty_ns = 0
+        """When that listener last had no waiting connection. The arrival clock has no record of that time."""
         self._adopted: dict[int, ClientConnection] = {}
         self._is_released = False
 
@@ -320,6 +325,10 @@ class ClientListener:
         """Keep a predecessor's listener, unless the socket file has been deleted or the path has changed."""
         if (adopted := self.listener) is None:
             return self._bind_socket()
+        with contextlib.suppress(OSError):
+            while True:
+                (client_socket := adopted.accept()[0]).setblocking(False)
+                self._add_connection(client_socket).set_earliest_arrival(self.adopted_empty_ns)
         with socket.socket(socket.AF_UNIX) as probe:
             probe.setblocking(False)
             if probe.connect_ex(str(self._socket_path)) not in (errno.ENOENT, errno.ECONNREFUSED):
@@ -329,10 +338,7 @@ class ClientListener:
         except InputError as error:  # The adopted connections must still get their answers.
             self._context.set_condition("client_listen_failed", str(error))
             return adopted
-        with adopted, contextlib.suppress(OSError):
-            while True:
-                (client_socket := adopted.accept()[0]).setblocking(False)
-                self._add_connection(client_socket)
+        adopted.close()
         return listener
 
     def _bind_socket(self) -> socket.socket:

@@ -7,7 +7,8 @@ from cellcascade.model.schema import Schema
 
 
 class NativeListenerState(msgspec.Struct, tag=True):
-    pass
+    empty_ns: int = 0
+    """The connections that wait on the listener were opened after this time."""
 
 
 class NativeConnectionState(msgspec.Struct, tag=True):

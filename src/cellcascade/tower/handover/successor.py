@@ -8,6 +8,7 @@ from collections.abc import Callable
 from cellcascade.errors import InputError
 from cellcascade.generation.manifest import Signed
 from cellcascade.link.budget.tower_budget import BudgetPart
+from cellcascade.node.service_manager import remove_stored_socket
 from cellcascade.node.takeover import Launch
 from cellcascade.tower.daemon import Tower
 from cellcascade.tower.handover.channel import (
@@ -85,6 +86,7 @@ class Successor:
         for tower in self._towers.values():
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(tower.has_generation.wait(), _STORED_SOCKETS_TIMEOUT_S)
+        remove_stored_socket()  # Not earlier, so that a restart during the start-up loses nothing.
         with contextlib.suppress(InputError):  # The kernel closes the sockets of another protocol version.
             await self._receive_transfers(channel)
 

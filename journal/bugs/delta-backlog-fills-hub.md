@@ -8,12 +8,12 @@ A machine deletes a delta only once it stores the fold, and it took deltas down 
 
 ## Fix
 
-`DeltaStore.check_free_space` refuses a copy, from a tower or a peer, unless 1.5 times the newest generation's models and the verdict table still fit.
+`DeltaStore.check_free_space` refuses a copy, from a tower or a peer, unless 1.5 times the newest generation's trainable tensors and the verdict table still fit.
 The tower keeps the delta and retries, and the machine reports `deltas_deferred`.
 
 ## Cost
 
-A machine with less than that free takes no deltas. That is 3 GB with a 2 GB hub model.
+A machine with less than that free takes no deltas. That is 3 GB if all of a 2 GB hub model learns. [Two gaps](delta-reserve-gaps.md) were closed later.
 
 ## Test
 

@@ -12,7 +12,7 @@ For such an offer, the hub asks the core first. It repeats a refusal that the co
 
 ## What stays open
 
-The acknowledged delta is still not folded. Consider two histories. In one, the hub acknowledged the delta while cut off from the core, and was destroyed. In the other, the hub was
+The acknowledged delta is folded only if [the core recalls it](core-recalls-lost-verdicts.md). Consider two histories. In one, the hub acknowledged the delta while cut off from the core, and was destroyed. In the other, the hub was
 destroyed before the first offer. With the tower's disk from before that offer, every surviving byte is the same in both. Four generations later, the first delta must be folded and the second must not,
 so no rule keeps both promises. Accepting would fold stale deltas after any rebuild, which takes fewer faults. A copy of the acknowledgement on the tower's watermark volume would
 narrow the case for towers that have one, and was not built.

@@ -45,6 +45,8 @@ class Overlap(msgspec.Struct, frozen=True):
     """False while a recovered core reads folds back from the hubs. Any other delta may be in one of them."""
     refusals: list[Refusal] = []
     """In the response to an offer: those that a hub has reported to this site since the site's start."""
+    saved: list[DeltaId] = []
+    """In the response to an offer without `holder_ids`: the same for the deltas that two machines have stored."""
 
 
 class BatchHeader(msgspec.Struct, frozen=True):

@@ -17,7 +17,7 @@ class StoredGenerations(Protocol):
     lineage_heads: dict[int, int]
     """Set by the delta service: the generation to download for each of those lineages, if the machine has none."""
     generation_bytes: int
-    """The size of the two models of the newest generation that the machine has completed."""
+    """The size of the newest complete generation, without the frozen tensors, which a fold shares with it."""
 
     def get_lineages(self) -> dict[int, int]:
         """Return the lineage of each stored generation."""

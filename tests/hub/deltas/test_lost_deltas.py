@@ -1,13 +1,14 @@
 """A hub that may have lost a delta or its verdict calls none folded, and contradicts no verdict that the core knows."""
 
 import asyncio
+import contextlib
 
 import msgspec
 import pytest
 
 from cellcascade.delta.records import Refusal, RefusalReason
 from cellcascade.delta.upload import RESUBMIT_DELTA, UPLOAD_DELTA
-from cellcascade.link.rpc import RetryLaterError
+from cellcascade.link.rpc import CallError, RetryLaterError
 from cellcascade.link.upload import UploadChunk
 from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, run_on_cluster
 
@@ -107,6 +108,55 @@ async def test_rebuilt_hub_repeats_a_refusal_that_the_core_knows(cluster):
 @run_on_cluster
 async def test_rebuilt_hub_repeats_a_refusal_that_the_core_has_forgotten(cluster):
     assert await offer_refused_delta_to_rebuilt_hub(cluster, False) is RefusalReason.OUTLIER
+
+
+@run_on_cluster
+async def test_surviving_machine_repeats_a_refusal_that_only_its_lost_peers_had(cluster):
+    await asyncio.sleep(PERIOD_S)
+    chunk = build_chunk(10)
+    cluster.refusals.append(Refusal(chunk.header.id, RefusalReason.OUTLIER))
+    cluster.retaining_tower_ids = ["t0"]
+    erase_machines(cluster, "ab")
+    for machine_id in "ab":
+        cluster.nodes[machine_id].restart()
+    await asyncio.sleep(PERIOD_S)
+    assert (await cluster.send_chunk("c", chunk)).result is RefusalReason.OUTLIER
+
+
+@run_on_cluster
+async def test_repeated_offer_to_a_rebuilt_hub_waits_for_the_core(cluster):
+    set_uplink(cluster, False)
+    with pytest.raises(CallError):
+        await offer_refused_delta_to_rebuilt_hub(cluster, False)
+    assert cluster.list_holders(chunk := build_chunk(10)) == []
+    set_uplink(cluster, True)
+    await asyncio.sleep(PERIOD_S)
+    assert (await cluster.send_chunk("a", chunk)).result is None
+    assert len(cluster.list_holders(chunk)) >= 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table that matches its restored watermark is trusted")
+@run_on_cluster
+async def test_snapshot_of_one_machine_contradicts_no_acknowledgement(cluster):
+    node = cluster.nodes["a"]
+    node.has_persistent_watermark = node.is_watermark_in_image = True
+    node.restart()
+    await asyncio.sleep(PERIOD_S)
+    disk_files, watermark_files = dict(node.disk.files), dict(node.watermark.files)
+    cluster.nodes["c"].process.kill()
+    set_uplink(cluster, False)
+    assert (await cluster.send_chunk("a", chunk := build_chunk(10))).result is None
+    for machine_id in "ab":
+        cluster.nodes[machine_id].power_off()
+    node.disk.restore_files(disk_files)
+    node.watermark.restore_files(watermark_files)
+    set_uplink(cluster, True)
+    cluster.set_head(20)
+    for machine_id in "ac":
+        cluster.nodes[machine_id].restart()
+    await asyncio.sleep(PERIOD_S)
+    with contextlib.suppress(RetryLaterError):  # Only the absent machine has the verdict.
+        assert (await cluster.send_chunk("a", chunk)).result is None
 
 
 @run_on_cluster

@@ -13,7 +13,7 @@ def test_superseded_generation_that_a_peer_keeps_is_not_copied_again():
             cluster.restart_node(machine_id)
         await asyncio.sleep(5)
         peer, stored = (cluster.nodes[machine_id].view.stored for machine_id in ("hub-a", "hub-b"))
-        peer._drop_redundant = lambda: None  # As if its workers still served them.
+        peer.drop_redundant = lambda: None  # As if its workers still served them.
         fetched_numbers, complete_generation = [], stored._complete_generation
 
         async def record_fetch(number):

@@ -351,6 +351,24 @@ async def test_rebuilt_hub_refuses_no_delta_that_it_may_have_acknowledged(core, 
     assert (count_folds(core, delta_id), reasons) == (int(has_moved), [[], ["expired"]])
 
 
+@run_on_two_hubs
+async def test_rebuilt_hub_readmits_a_stale_delta_that_the_core_knows_as_saved(core):
+    delta_id = await seal_delta(core, "t0")
+    with mock.patch.object(DeltaSubmitter, "_is_batch_due", return_value=False):
+        await asyncio.sleep(15)
+    assert (await core.client.look_up_delta(delta_id)).state == "saved"
+    destroy_hub(core)
+    (tower := core.nodes["t0"]).power_off()
+    tower.disk.delete_file(f"acknowledgements/{delta_id}")
+    await advance_head(core, 5)
+    rebuild_hub(core)
+
+    tower.restart()
+
+    await wait_until(lambda: not tower.disk.files, timeout_s=20 * PERIOD_S)
+    assert (count_folds(core, delta_id), core.list_events("delta_discarded")) == (1, [])
+
+
 @pytest.mark.xfail(strict=True, reason="without any record of its acknowledgement, it equals a delta that is stale")
 @run_on_two_hubs
 async def test_delta_is_folded_after_its_hub_and_its_tower_have_lost_the_acknowledgement(core):

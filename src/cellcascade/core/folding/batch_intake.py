@@ -172,7 +172,9 @@ class BatchIntake:
         horizons = {hub_id: ledger.get_horizon(hub_id) for hub_id in offer.origin_hub_ids}
         is_complete = snapshot.state.get_read_back() is None
         refusals = self.reports.list_refusals(offer.delta_ids)
-        return Overlap(folded_ids, queued_ids, release.list_required_generations(), horizons, is_complete, refusals)
+        saved_ids = [] if offer.holder_ids else self.reports.list_saved_ids(offer.delta_ids)
+        required = release.list_required_generations()
+        return Overlap(folded_ids, queued_ids, required, horizons, is_complete, refusals, saved_ids)
 
     async def _handle_chunk(self, peer: Peer, chunk: UploadChunk[BatchHeader]) -> UploadProgress[Overlap]:
         self._leadership.check_can_commit()

@@ -47,6 +47,9 @@ class DeltaReports:
     def list_refusals(self, delta_ids: list[DeltaId]) -> list[Refusal]:
         return [Refusal(key, entry) for key in delta_ids if isinstance(entry := self._entries.get(key), RefusalReason)]
 
+    def list_saved_ids(self, delta_ids: list[DeltaId]) -> list[DeltaId]:
+        return [key for key in delta_ids if isinstance(self._entries.get(key), _Offer)]
+
     def remove_entry(self, delta_id: DeltaId) -> None:
         self._entries.pop(delta_id, None)
 

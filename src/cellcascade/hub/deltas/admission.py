@@ -53,6 +53,7 @@ class Upload:
     lineage: int
     spec: ModelSpec | None = None
     """The tower spec to validate against; None if a machine has already validated this payload."""
+    is_readmitted: bool = False
     last_chunk_s: float = 0.0
     data: bytearray = field(default_factory=bytearray)
 
@@ -312,8 +313,14 @@ class DeltaAdmission:
         reason = find_refusal_reason(header.base_generation, head, self._view, fleet.release.generation_period_s)
         if not reason and self._is_from_lost_fleet(header, header.base_generation):
             reason = RefusalReason.REPLACED
+        overlap = await self._look_up_delta(header) if self._may_have_lost_verdict(header) else Overlap()
+        manifest = self._view.get_manifest(header.base_generation)
+        if manifest and header.id in overlap.saved and not self._is_forgotten(header, overlap):
+            return await self._readmit_delta(header, manifest.lineage)
         if not (reason or self._replica.has_seen_all_offers(header)):
-            reason = find_undone_reason(header.base_generation, self._view) or await self._find_lost_refusal(header)
+            # Screening cannot be repeated on the same samples, so only the core can recall that a delta was an outlier.
+            recalled = (refusal.reason for refusal in overlap.refusals if refusal.id == header.id)
+            reason = find_undone_reason(header.base_generation, self._view) or next(recalled, None)
         if reason or header.payload.size_bytes > fleet.deltas.max_delta_bytes:
             await self._vote_to_refuse(header, reason or RefusalReason.INVALID)
             return None
@@ -325,7 +332,6 @@ class DeltaAdmission:
         )
         if unfolded_count >= fleet.deltas.max_unfolded_per_tower:
             raise RetryLaterError(f"the hub already stores {unfolded_count} unfolded deltas of {header.id.tower_id}")
-        manifest = self._view.get_manifest(header.base_generation)
         assert manifest, "find_refusal_reason admitted a delta without its base manifest"
         if manifest.lineage not in self._view.stored.get_lineages().values():
             raise RetryLaterError(f"{self._context.node_id} stores no generation of lineage {manifest.lineage} yet")
@@ -361,6 +367,7 @@ class DeltaAdmission:
         if self._is_from_lost_fleet(header, max(numbers)):  # The tower keeps it, for a backup of its own lineage.
             raise RetryLaterError(f"lineage {lineage} of {header.id} was lost, and an import has repeated its number")
         upload = self._start_upload(header, lineage)
+        upload.is_readmitted = True
         self._stop_awaiting_lineage(header.id.tower_id, lineage)
         self._context.log.emit_event("delta_readmitted", delta_id=str(header.id), sha256=header.payload.sha256)
         upload.spec = await self._view.fetch_tower_spec(max(numbers))
@@ -375,7 +382,7 @@ class DeltaAdmission:
             await self._vote_to_refuse(header, RefusalReason.INVALID)
             return
         self._check_id_reuse(header)
-        is_new = upload.spec and not header.acknowledgement
+        is_new = upload.spec and not upload.is_readmitted
         if is_new and (explanation := self._store.screening.screen_delta(data)):
             self._context.log.emit_event("delta_outlier", "warning", delta_id=str(header.id), explanation=explanation)
             await self._vote_to_refuse(header, RefusalReason.OUTLIER)
@@ -391,26 +398,23 @@ class DeltaAdmission:
         """Cast no vote if this hub may have accepted the delta, and has since lost that verdict."""
         if reason is not RefusalReason.INVALID and not self._replica.has_seen_all_offers(header):
             overlap = await self._look_up_delta(header)
-            is_forgotten = header.base_generation < overlap.horizons.get(self._get_hub_id(), 0)
             is_undecided = self._may_have_lost_verdict(header) and Refusal(header.id, reason) not in overlap.refusals
-            if is_forgotten or is_undecided or header.id in (*overlap.folded, *overlap.queued):
+            if self._is_forgotten(header, overlap) or is_undecided or header.id in (*overlap.folded, *overlap.queued):
                 if not self._replica.has_recovered_peer():
                     raise RetryLaterError(f"a recovering peer may have the verdict on {header.id}")
                 raise _ForgottenVerdictError
         vote = VerdictEntry(DeltaState.REFUSING, reason=reason, base_generation=header.base_generation)
         self._store.verdicts.cast_vote(header.id, vote)
 
+    def _is_forgotten(self, header: DeltaHeader, overlap: Overlap) -> bool:
+        return header.base_generation < overlap.horizons.get(self._get_hub_id(), 0)
+
     def _may_have_lost_verdict(self, header: DeltaHeader) -> bool:
         """Return whether the hub may have judged the delta before it lost the tables of two or more machines."""
-        is_early = header.base_generation <= self._store.verdicts.first_head
-        return is_early and not self._replica.has_seen_all_offers(header)
+        first_head = max(self._store.verdicts.first_head, min(self._replica.list_peer_first_heads()))
+        return header.base_generation <= first_head and not self._replica.has_seen_all_offers(header)
 
     async def _look_up_delta(self, header: DeltaHeader) -> Overlap:
         if not (overlap := await self._submitter.lookups.submit_item(header)).is_complete:
             raise RetryLaterError(f"the core has not confirmed that it lacks {header.id}")
         return overlap
-
-    async def _find_lost_refusal(self, header: DeltaHeader) -> RefusalReason | None:
-        """Screening cannot be repeated on the same samples, so only the core can recall that a delta was an outlier."""
-        refusals = (await self._look_up_delta(header)).refusals if self._may_have_lost_verdict(header) else []
-        return next((refusal.reason for refusal in refusals if refusal.id == header.id), None)

@@ -24,7 +24,7 @@ from cellcascade.hub.deltas.peer_messages import (
     StateRequest,
 )
 from cellcascade.hub.deltas.store import DeltaStore
-from cellcascade.hub.deltas.verdicts import DeltaState, VerdictEntry, VerdictTable
+from cellcascade.hub.deltas.verdicts import MAX_GENERATION, DeltaState, VerdictEntry, VerdictTable
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.rpc import CallError, Method, Peer, RetryLaterError, Router, Transport
 from cellcascade.node.context import NodeContext
@@ -118,6 +118,10 @@ class DeltaReplica:
     def has_seen_all_offers(self, header: DeltaHeader) -> bool:
         """Return whether this process started before the tower first offered the delta."""
         return self._incarnation in header.incarnations
+
+    def list_peer_first_heads(self) -> list[int]:
+        """Return each peer's `VerdictTable.first_head`. A peer whose table is unknown may have lost any delta."""
+        return [peer.state.verdicts.first_head if peer.state else MAX_GENERATION for peer in self.get_peers().values()]
 
     def has_recovered_peer(self) -> bool:
         return any(peer.is_live and peer.state and peer.state.votable_ids is None for peer in self.get_peers().values())

@@ -27,7 +27,7 @@ VERDICTS_V1_NAME = "delta_ledger"
 COPY_DIRECTORY = "deltas"
 DEFERRAL_CONDITION = "deltas_deferred"
 RESERVED_GENERATION_COUNT = 1.5
-"""A fold's two models, with their patches, its ledger and its receipt."""
+"""A fold's trainable tensors, with their patches, its ledger and its receipt."""
 RESERVED_BYTES_PER_VERDICT = 512
 """For the next version of the verdict table, and the delta's entry in a receipt."""
 

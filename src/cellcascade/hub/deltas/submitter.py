@@ -29,7 +29,7 @@ from cellcascade.generation.view import GenerationView
 from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
-from cellcascade.hub.deltas.verdicts import MAX_GENERATION, Origin
+from cellcascade.hub.deltas.verdicts import Origin
 from cellcascade.link.relay import list_core_routes
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport
 from cellcascade.link.upload import UploadChunk, UploadProgress, upload_payload
@@ -122,10 +122,7 @@ class DeltaSubmitter:
         verdicts, stored, head = self._store.verdicts, self._view.stored, self._view.get_head()
         lineages = sorted({*self._store.lineages.values(), *self._store.awaited_lineages.values()})
         # An acknowledged delta may be on only one of the peers, so a single current table proves nothing.
-        peers = self._replica.get_peers().values()
-        verdicts.lower_first_head(
-            max(peer.state.verdicts.first_head if peer.state else MAX_GENERATION for peer in peers)
-        )
+        verdicts.lower_first_head(max(self._replica.list_peer_first_heads()))
         if head and self._view.is_caught_up():
             verdicts.lower_first_head(head)
         lost_base = max([verdicts.first_head, *self._replica.list_lost_bases()])

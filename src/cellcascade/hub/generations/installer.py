@@ -110,6 +110,7 @@ class GenerationInstaller:
             try:
                 if self._has_lost_blobs():
                     await self._load_stored_generations()
+                await self._free_disk_space()
                 async with self._retention.collection_lock:
                     await self._collect_garbage()
             except SYNC_ERRORS as error:
@@ -170,8 +171,16 @@ class GenerationInstaller:
                 await self._install_generation(self._store.manifests[number])
             except SYNC_ERRORS as error:
                 self._failures.record_failure(error, generation=number)
+                state.handle_download_failure(error)
                 is_staged = state.release is not None and state.release.staged == number
                 state.is_lagging |= isinstance(error, OSError) and not is_staged
+
+    async def _free_disk_space(self) -> None:
+        """A machine deletes its deltas only once it stores their fold, so a full disk would otherwise stay full."""
+        if number := self._state.select_disk_eviction():
+            self._context.log.emit_event("generation_evicted", "warning", generation=number, reason="the disk is full")
+            await self._load_generations(self._state.rank_generations(self._state.loaded - {number}))
+            self._retention.drop_redundant()
 
     async def _drop_failed_generations(self) -> None:
         """The workers retry a failed generation until it is withdrawn, but only a resident one keeps its blobs."""

@@ -11,7 +11,7 @@ from cellcascade.generation.chain import list_generations_in_force, list_release
 from cellcascade.generation.manifest import Manifest
 from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.model_fetch import ModelFetcher
-from cellcascade.generation.model_store import has_model, list_model_blobs
+from cellcascade.generation.model_store import has_model, list_model_blobs, load_spec
 from cellcascade.generation.quorum import decode_release
 from cellcascade.generation.transfer import download_blob
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
@@ -79,7 +79,8 @@ class GenerationRetention:
                         await self._complete_generation(number)
             except SYNC_ERRORS as error:
                 self._failures.record_failure(error)
-            self._drop_redundant()
+                self._state.handle_download_failure(error)
+            self.drop_redundant()
             self._update_copy_progress()
             await consume_event(self.update_requested, self._context.fleet.distribution.poll_interval_s)
 
@@ -157,6 +158,7 @@ class GenerationRetention:
                     self.update_requested.set()
                 except SYNC_ERRORS as error:
                     self._failures.record_failure(error, generation=number)
+                    self._state.handle_download_failure(error)
 
     async def fetch_model(self, fetcher: ModelFetcher, manifest: Manifest, *, for_hub: bool) -> None:
         """Copy a model that a peer holds without its package, which the peer may lack, so that no uplink is needed."""
@@ -257,8 +259,8 @@ class GenerationRetention:
             return has_blobs and self._store.sync_manifest(manifest.number)
 
         def compute_size_bytes(manifest: Manifest) -> int:
-            specs = manifest.tower.spec, manifest.hub.spec
-            return sum(ref.size_bytes for spec in specs for ref in list_model_blobs(self._blobs, spec))
+            specs = (load_spec(self._blobs, model.spec) for model in (manifest.tower, manifest.hub))
+            return sum(tensor.blob.size_bytes for spec in specs for tensor in spec.tensors if tensor.trainable)
 
         async with self.collection_lock:
             manifests = list(filter(None, map(self._store.manifests.get, sorted(numbers))))
@@ -267,7 +269,7 @@ class GenerationRetention:
                 self.generation_bytes = await asyncio.to_thread(compute_size_bytes, complete[-1])
             return {manifest.number: manifest.lineage for manifest in complete}
 
-    def _drop_redundant(self) -> None:
+    def drop_redundant(self) -> None:
         stored = self._state.stored
         dropped = self._list_redundant(stored) - self._state.loaded - set(self._list_release_generations())
         if dropped and self._is_scanned():

@@ -1,5 +1,6 @@
 """What a hub machine knows about the release, its peers and its towers. This module does no I/O."""
 
+import errno
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable
@@ -41,6 +42,7 @@ class HubGenerationState:
         self._guest_ids: set[str] = set()
         self.is_lagging = True
         """Set after a start, a disk failure or a load timeout, until the machine has loaded the current release."""
+        self._needs_disk_space = False
         self._load_deadlines: dict[str, float] = {}
         """For each machine that is behind another, the time from which towers do not wait for it."""
         self._overdue_ids: set[str] = set()
@@ -155,6 +157,17 @@ class HubGenerationState:
         on_peers = {number for peer in self.peers.values() for number in peer.loaded}
         demanded = on_peers & {number for _, poll in self._tower_polls.values() for number in poll.generations}
         return self.rank_generations({*self._list_reserved_generations(), *self.loaded, *demanded})[:limit]
+
+    def handle_download_failure(self, error: Exception) -> None:
+        self._needs_disk_space |= isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+    def select_disk_eviction(self) -> int | None:
+        """Once for each download that did not fit, return the oldest generation that no release or tower uses."""
+        needs_disk_space, self._needs_disk_space = self._needs_disk_space, False
+        if not needs_disk_space:
+            return None
+        used = {number for _, poll in self._tower_polls.values() for number in poll.generations}
+        return min(self.loaded - used - set(self._list_reserved_generations()), default=None)
 
     def rank_generations(self, numbers: Iterable[int]) -> list[int]:
         """Order those of `numbers` that have a manifest: the release's own, by home towers, by guests, newest first."""

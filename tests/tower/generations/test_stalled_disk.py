@@ -1,4 +1,4 @@
-"""A tower whose data disk blocks every change, in virtual time."""
+"""A tower or its hub, with data disks that block every change, in virtual time."""
 
 import asyncio
 import contextlib
@@ -8,7 +8,8 @@ from unittest import mock
 import pytest
 
 from cellcascade.tower.generations import sync
-from tests.generation.sync_cluster import run_on_cluster, use_cluster
+from tests.generation.second_hub import add_second_hub
+from tests.generation.sync_cluster import MACHINE_IDS, run_on_cluster, use_cluster
 
 TOWER_ID = "tower-0"
 
@@ -18,9 +19,9 @@ class BlockedChangeError(Exception):
 
 
 @contextlib.contextmanager
-def stall_disk(cluster, includes_watermark=False):
-    """A thread that changes the tower's data disk waits for the end of the block, and then runs from its start."""
-    disk, resumed, run_thread = cluster.nodes[TOWER_ID].disk, asyncio.Event(), asyncio.to_thread
+def stall_disk(cluster, includes_watermark=False, node_id=TOWER_ID):
+    """A thread that changes the node's data disk waits for the end of the block, and then runs from its start."""
+    disk, resumed, run_thread = cluster.nodes[node_id].disk, asyncio.Event(), asyncio.to_thread
 
     def block_change():
         raise BlockedChangeError
@@ -33,7 +34,7 @@ def stall_disk(cluster, includes_watermark=False):
             return await run_thread(*arguments, **keywords)
 
     with contextlib.ExitStack() as stack:
-        for stalled in (disk, cluster.nodes[TOWER_ID].watermark) if includes_watermark else (disk,):
+        for stalled in (disk, cluster.nodes[node_id].watermark) if includes_watermark else (disk,):
             stack.enter_context(mock.patch.object(stalled, "before_change", block_change))
         stack.enter_context(mock.patch("asyncio.to_thread", run_blocking_thread))
         yield
@@ -115,3 +116,15 @@ def test_tower_rolls_back_to_a_model_that_is_only_on_its_stalled_disk(monkeypatc
 
     monkeypatch.setattr(sync, "run_job", run_serial_job)
     run_on_cluster(check_rollback)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hub whose disks hang still answers its towers' polls")
+def test_tower_takes_a_release_from_its_standby_while_the_disks_of_its_hub_hang():
+    async def check_release(cluster):
+        await add_second_hub(cluster)
+        with contextlib.ExitStack() as stack:
+            for machine_id in MACHINE_IDS:
+                stack.enter_context(stall_disk(cluster, node_id=machine_id))
+            await cluster.wait_for_towers(cluster.core.publish_import(), 300)
+
+    run_on_cluster(check_release)

@@ -343,6 +343,36 @@ async def test_push_revokes_the_nodes_whose_entries_were_deleted_by_hand(tmp_pat
     assert core.get_settings().revoked_certificates >= {read_serial(tmp_path, machine.id) for machine in hub.machines}
 
 
+@pytest.mark.parametrize("is_forced", [False, True])
+async def test_tower_whose_entry_was_deleted_by_hand_is_revoked_only_on_request(core, is_forced):
+    serial = read_serial(core.directory, "tower-1")
+    towers = tuple(tower for tower in FLEET.towers if tower.id != "tower-1")
+    with pytest.raises(InputError, match=r"nothing was sent: fleet.toml lacks tower-1,"):
+        await core.push(lambda deployment: deployment.replace_fleet(replace(deployment.fleet, towers=towers)))
+    assert not core.packages and not load_fleet(core.directory / "fleet.toml").revoked_certificates
+    if is_forced:
+        await core.push(operation=lambda push, _: push.push_settings(force=True))
+    else:
+        await core.push(lambda deployment: deployment.remove_tower("tower-1"))
+    assert serial in core.get_settings().revoked_certificates
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node counts as connected for five report intervals")
+def test_push_just_after_the_failure_of_a_node_is_not_reverted(tmp_path):
+    core = StubCore(tmp_path)
+    with (tmp_path / "fleet.toml").open("a") as file:
+        file.write("\n[links]\ntower_budget_mbps = 3.0\n")
+
+    async def push_after_failure():
+        core.reported_versions["tower-1"] = 0  # It has stopped before the push, so it never reports a revert.
+        asyncio.get_running_loop().call_later(9, core.reported_versions.update, {"tower-1": None})
+        with contextlib.suppress(InputError):
+            await core.push()
+        assert core.get_fleet().links.tower_budget_mbps == 3.0
+
+    VirtualLoop(0).run_coroutine(push_after_failure())
+
+
 async def test_first_push_of_a_pulled_directory_confirms_the_revocations_of_the_other_copy(core):
     old = core.copy_directory("old")
     await core.push(lambda deployment: deployment.revoke_credentials("tower-1"))

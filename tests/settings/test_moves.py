@@ -92,16 +92,25 @@ async def test_a_move_is_refused_without_a_write_quorum_of_hubs(tmp_path):
             await fleet.push(lambda deployment: deployment.rehome_tower("mobile", "west"))
 
 
-async def test_a_move_that_no_hub_can_record_is_refused_unless_it_is_forced_and_the_tower_has_a_watermark(tmp_path):
+@pytest.mark.parametrize("has_watermark", [False, True])
+async def test_a_move_that_no_hub_can_record_is_refused_unless_it_is_forced_and_the_tower_has_a_watermark(
+    tmp_path, has_watermark
+):
+    def add_watermark(deployment):
+        deployment.change_towers({"mobile": {"watermark_directory": "/nvram"}})
+
     async with run_fleet(tmp_path, standby_hub=False) as fleet:
+        if has_watermark:
+            await fleet.push(add_watermark)
         await leave_one_machine(fleet)
         with pytest.raises(InputError, match=r"nothing was sent: the hub or standby of mobile changes.*--force"):
             await fleet.push(lambda deployment: deployment.rehome_tower("mobile", "west"))
-        with pytest.raises(InputError, match="--force moves only a tower with a watermark_directory"):
+        for change in [] if has_watermark else [lambda deployment: None, add_watermark]:
+            with pytest.raises(InputError, match="--force moves only a tower with a watermark_directory"):
+                await fleet.push(change, force=True)
+        if has_watermark:
             await fleet.push(force=True)
-        changes = {"mobile": {"watermark_directory": "/nvram"}}
-        await fleet.push(lambda deployment: deployment.change_towers(changes), force=True)
-        assert get_placement(fleet, "mobile", "mobile") == ("west", None)
+        assert get_placement(fleet, "mobile", "mobile") == ("west" if has_watermark else "east", None)
 
 
 @pytest.mark.parametrize(

@@ -290,10 +290,13 @@ class Deployment:
 
     def revoke_removed_nodes(self, running: Fleet) -> None:
         """Revoke the nodes of `running` whose entries were deleted by hand, because their IDs may be used again."""
-        removed_ids, revoked = set(running.node_ids).difference(self.fleet.node_ids), self.fleet.revoked_certificates
-        if holder_ids := {item.id for item in self._issued if item.id in removed_ids and not item.is_revoked(revoked)}:
+        if holder_ids := self.list_unrevoked_deleted_ids(running):
             with self._edit_fleet() as document:
                 self._add_revocations(document, self._list_serials(holder_ids - self._get_roles().keys()))
+
+    def list_unrevoked_deleted_ids(self, running: Fleet) -> set[str]:
+        removed_ids, revoked = set(running.node_ids).difference(self.fleet.node_ids), self.fleet.revoked_certificates
+        return {item.id for item in self._issued if item.id in removed_ids and not item.is_revoked(revoked)}
 
     def renew_credentials(
         self, holder_ids: Sequence[str], validity_days: int = DEFAULT_VALIDITY_DAYS, replace_keys: bool = False

@@ -98,6 +98,7 @@ class Push:
         if state.sent_fleet and (sent := decode_fleet(state.sent_fleet)).settings_version > previous.settings_version:
             previous = sent  # The core was restored from before the settings that the other nodes run.
         _check_kept_nodes(previous, deployment.fleet)
+        self._check_deleted_towers(previous)
         if unknown_ids := sorted(set(self._discarded_hub_ids).difference(previous.hubs_by_id, core_fleet.hubs_by_id)):
             raise InputError(f"--discard-hub names {unknown_ids[0]!r}, which is not a hub of the running fleet")
         await self._check_removed_hubs(previous)
@@ -333,6 +334,16 @@ class Push:
             await asyncio.sleep(PROGRESS_INTERVAL_S)
             await self._read_progress()
 
+    def _check_deleted_towers(self, previous: Fleet) -> None:
+        """No push can undo a revocation, so a truncated file or a mistyped ID would cost a visit to each tower."""
+        deployment = self._deployment
+        tower_ids = deployment.list_unrevoked_deleted_ids(previous).intersection(previous.towers_by_id)
+        if tower_ids and not self._is_forced:
+            raise InputError(
+                f"nothing was sent: {deployment.fleet_path.name} lacks {format_list(tower_ids)}, and a push would "
+                "revoke their keys for good. Restore their entries, or confirm with `fleet remove-tower ID` or --force"
+            )
+
     async def _check_removed_hubs(self, previous: Fleet) -> None:
         """Raise InputError if the push removes two machines of a hub that may hold acknowledged, unfolded deltas."""
         fleet = self._deployment.fleet
@@ -417,12 +428,14 @@ class Push:
         """Return the towers that cannot go back after an unrecorded move and a restore from an image.
 
         They have a watermark of their own, or one of the hubs that would vouch for their old generation is destroyed.
+        A watermark that this push adds does not count, because every image of the tower predates it.
         """
         state, discarded_ids = self._state, set(self._discarded_hub_ids)
+        towers_by_id = self._deployment.fleet.towers_by_id
         return {
             tower.id
             for tower in previous.towers
-            if self._deployment.fleet.towers_by_id.get(tower.id, tower).watermark_directory
+            if (tower.watermark_directory and towers_by_id.get(tower.id, tower).watermark_directory)
             or discarded_ids & {tower.hub, previous.standby_hub_ids.get(tower.id), *state.former_hubs.get(tower.id, ())}
         }
 
@@ -448,8 +461,8 @@ class Push:
             tower_ids, cause = list(moves), "fewer than half of the hubs have two connected machines"
         raise InputError(
             f"nothing was sent: the hub or standby of {format_list(tower_ids)} changes, but {cause} to record that. "
-            "Start them. --force moves only a tower with a watermark_directory, or one of a destroyed hub, because "
-            "another could return to an older generation if it is restored from an image"
+            "Start them. --force moves only a tower with a watermark_directory from an earlier push, or one of a "
+            "destroyed hub, because another could return to an older generation if it is restored from an image"
         )
 
     async def _wait_for_moved_towers(self, hub: Hub, running: Fleet) -> list[str]:

@@ -9,7 +9,7 @@ Found by models testing the operator's commands and the standby.
 | A retired hub acknowledged a delta four generations old, and another hub folded it on that signature | The settings give each revoked machine's key and each retired authority a cutoff. A later acknowledgement counts as none, so the delta is judged like a new one | `tests/tower/deltas/test_revoked_hub.py` |
 
 **The cutoff** is the head and the time at the revocation. The head binds whoever holds the key, but it does not stop a hub that lost the core earlier. Nothing but a clock orders
-that hub's acknowledgement and the revocation. A wrong order could lose an acknowledged delta, so it takes two wrong clocks: the acknowledgement has the earlier time of the machine and the tower, and the
+that hub's acknowledgement and the revocation. A wrong order could lose an acknowledged delta, so the acknowledgement has [the earliest of three clocks](cutoff-trusts-regional-clocks.md), and the
 revocation the latest of the operator and the core nodes. Screening every delta of a revoked key was rejected, because it could refuse one that was acknowledged in time.
 
 **Cost.** Without a quorum of core nodes, `status` needs `authority/`. A revocation takes 10 s longer while a site is down. A stale delta that a hub acknowledges after its revocation is discarded.

@@ -31,7 +31,10 @@ ROLE_LABELS = {Role.CORE: "core nodes", Role.HUB: "hub machines", Role.TOWER: "t
 
 ForceOption = Annotated[
     bool,
-    typer.Option("--force", help="Continue a key rotation or a move without the nodes that have not confirmed it."),
+    typer.Option(
+        "--force",
+        help="Continue a key rotation or a move without the nodes that have not confirmed it. Revoke deleted towers.",
+    ),
 ]
 TargetsOption = Annotated[
     list[str] | None,

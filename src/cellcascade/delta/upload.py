@@ -27,7 +27,7 @@ class Acknowledgement(msgspec.Struct, frozen=True, array_like=True):
     signature: Annotated[bytes, msgspec.Meta(max_length=4096)]
     """The machine's signature of `DeltaHeader.encode_statement`."""
     time_s: float = 0.0
-    """Unix time of the first acknowledgement: the earlier on the machine's and the tower's clock. 0 if unknown."""
+    """A lower bound of the first acknowledgement's Unix time, for `KeyCutoff`. 0 if it precedes any revocation."""
 
 
 class DeltaHeader(msgspec.Struct, frozen=True, array_like=True):

@@ -1,6 +1,7 @@
 """What every component of a node receives from its process."""
 
 import asyncio
+import math
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
@@ -52,6 +53,8 @@ class NodeContext:
     """The highest version of signed settings whose revocations are in `fleet`, even if the node has reverted it."""
     key_cutoffs: dict[str, KeyCutoff] = field(default_factory=dict)
     """On a hub machine, `Settings.key_cutoffs` of the newest settings."""
+    core_clock_offset_s: float = -math.inf
+    """On a hub machine, a lower bound of the core's Unix time minus the event loop's time."""
     unlisted_hub_ids: frozenset[str] = frozenset()
     """On a core node, the hubs that newer settings than `fleet` have added."""
     unlisted_call_times_s: dict[str, float] = field(default_factory=dict)

@@ -1,12 +1,14 @@
 """An acknowledgement of a revoked key exempts a delta from refusals only if it precedes the revocation."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
+from cellcascade.hub.deltas.admission import DeltaAdmission
 from cellcascade.lab.simulation.signer import SIMULATED_SERIAL
 from cellcascade.node.key_cutoff import KeyCutoff
-from tests.core.support import wait_until
+from tests.core.support import CORE_IDS, MACHINE_IDS, wait_until
 from tests.core.virtual_core import PERIOD_S
 from tests.tower.deltas.test_resubmission import (
     advance_head,
@@ -15,21 +17,19 @@ from tests.tower.deltas.test_resubmission import (
     move_tower,
     run_on_two_hubs,
     seal_delta,
+    set_uplink,
 )
 
+REGION_IDS = (*MACHINE_IDS, "t0")
 
-@pytest.mark.parametrize(
-    ("head", "delay_s", "fast_ids", "expected_fold_count"),
-    [(1, 30, (), 1), (1, 30, ("m0", "m1", "m2"), 1), (1, 30, ("t0",), 1), (1, -30, (), 0), (0, 30, (), 0)],
-)
-@run_on_two_hubs
-async def test_stale_delta_is_folded_only_if_it_was_acknowledged_before_the_revocation(
-    core, head, delay_s, fast_ids, expected_fold_count
-):
+
+async def count_folds_after_revocation(core, head, delay_s, fast_ids=(), has_core=False):
     """The revocation is `delay_s` after the acknowledgement, and with `head` 0 before its base generation."""
     await seal_delta(core, "t0")
     for node_id in fast_ids:
         core.nodes[node_id].clock_error_s = 86400
+    set_uplink(core, is_connected=has_core)
+    await asyncio.sleep(10)
     delta_id = await seal_delta(core, "t0", seed=9)
     base = core.nodes["t0"].sender._outbox.entries[-1].header.base_generation
     cutoff = KeyCutoff(base + head - 1, core.nodes["admin"].get_unix_time_s() + delay_s)
@@ -44,4 +44,26 @@ async def test_stale_delta_is_folded_only_if_it_was_acknowledged_before_the_revo
 
     await wait_until(lambda: not core.nodes["t0"].disk.files, timeout_s=20 * PERIOD_S)
     await asyncio.sleep(3 * PERIOD_S)
-    assert count_folds(core, delta_id) == expected_fold_count
+    return count_folds(core, delta_id)
+
+
+@pytest.mark.parametrize(
+    ("fast_ids", "has_core"),
+    [((), False), (MACHINE_IDS, False), (("t0",), False), (REGION_IDS, False), ((*REGION_IDS, *CORE_IDS), True)],
+)
+@run_on_two_hubs
+async def test_stale_delta_that_was_acknowledged_before_the_revocation_is_folded(core, fast_ids, has_core):
+    assert await count_folds_after_revocation(core, 1, 1, fast_ids, has_core) == 1
+
+
+@pytest.mark.parametrize(("head", "delay_s", "has_core"), [(1, -8, False), (0, 30, False), (0, 30, True)])
+@run_on_two_hubs
+async def test_stale_delta_that_was_acknowledged_after_the_revocation_is_discarded(core, head, delay_s, has_core):
+    assert await count_folds_after_revocation(core, head, delay_s, has_core=has_core) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the holder of the key states when it signed")
+@run_on_two_hubs
+async def test_revoked_key_cannot_backdate_an_acknowledgement(core):
+    with mock.patch.object(DeltaAdmission, "_estimate_signing_time_s", return_value=0.0):
+        assert await count_folds_after_revocation(core, 1, -8) == 0

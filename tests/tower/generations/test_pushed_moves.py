@@ -271,6 +271,31 @@ def test_tower_whose_move_has_failed_its_trial_activates_nothing_at_an_outdated_
     run_on_moving_fleet(restore_image, tmp_path)
 
 
+@pytest.mark.parametrize(
+    "has_failed",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="its new hub would not know of it")
+        ),
+    ],
+)
+def test_tower_takes_a_rollback_at_its_former_hub_after_the_trial_of_its_move(tmp_path, has_failed):
+    """Without `has_failed`, the tower has yet to receive the move."""
+
+    async def roll_back(fleet):
+        cluster = fleet.cluster
+        await cluster.advance_generations(1, [TOWER_ID])
+        with mock.patch.object(fleet, "update_tower"):
+            fleet.start_move("third", "new")
+            await asyncio.sleep(5)
+            fleet.tower.context.has_reverted_move = has_failed
+            await cluster.wait_for_towers(cluster.core.roll_back(1), 5, [TOWER_ID])
+        await fleet.pushing
+
+    run_on_moving_fleet(roll_back, tmp_path)
+
+
 def test_tower_that_awaits_its_move_takes_a_rollback_at_its_home_hub(tmp_path):
     async def roll_back(fleet):
         cluster = fleet.cluster

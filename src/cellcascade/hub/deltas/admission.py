@@ -38,6 +38,7 @@ from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Ro
 from cellcascade.link.upload import UploadChunk
 from cellcascade.model.spec import ModelSpec
 from cellcascade.node.context import NodeContext
+from cellcascade.node.key_cutoff import CLOCK_TOLERANCE_S
 from cellcascade.storage.blob_ref import compute_blob_ref
 
 
@@ -233,7 +234,14 @@ class DeltaAdmission:
         header = msgspec.structs.replace(header, base_generation=entry.get_true_base() or header.base_generation)
         hub_id = entry.origin.hub_id if entry.origin else self._get_hub_id()
         signature = await asyncio.to_thread(self._signer.sign_message, header.encode_statement(hub_id, lineage))
-        return Acknowledgement(hub_id, lineage, signature, self._context.get_unix_time_s())
+        return Acknowledgement(hub_id, lineage, signature, self._estimate_signing_time_s())
+
+    def _estimate_signing_time_s(self) -> float:
+        """A time that is too late could lose the delta. The core refuses a revoked key, so a contact needs no clock."""
+        if self._view.get_core_contact_age_s() <= CLOCK_TOLERANCE_S:
+            return 0.0
+        core_time_s = self._context.core_clock_offset_s + asyncio.get_running_loop().time()
+        return max(min(core_time_s, self._context.get_unix_time_s()), 0.0)
 
     def _get_hub_id(self) -> str:
         return self._context.fleet.get_hub(self._context.node_id).id

@@ -14,7 +14,7 @@ from tests.core.release.scripted_fleet import Behavior
 from tests.core.release.test_part_sources import mix_pair
 from tests.core.release.test_trials import HEALTHY, SLOWER_LOAD, WEAK, scale_hub_logits, start_fleet
 from tests.core.release.test_waves import wait_for_hold
-from tests.core.support import MACHINE_IDS, build_fleet, build_pair, build_rows, wait_until
+from tests.core.support import MACHINE_IDS, SITE_IDS, build_fleet, build_pair, build_rows, wait_until
 from tests.core.virtual_core import run_on_core
 
 HELD_ON_ALL = RolloutPlan("id=*", is_held=True)
@@ -144,6 +144,45 @@ async def test_surge_or_avalanche_outside_the_wave_explains_the_queue_of_their_h
     queued = Behavior(fallback_share=0.5, miss_cause="hub_queue")
 
     fleet.get_behavior = lambda tower_id, content: queued if content == 2 else others
+
+    await asyncio.sleep(60)
+    assert get_verdict(core) == expected
+
+
+@pytest.mark.parametrize(
+    ("requests_per_s", "miss_cause", "expected"),
+    [(2000, "link_capacity", "in_trial"), (2000, "other", "rejected"), (200, "link_capacity", "rejected")],
+)
+@run_on_core()
+async def test_surge_on_the_links_rejects_no_slower_hub_model(core, requests_per_s, miss_cause, expected):
+    fleet = await start_fleet(core, new_load=SLOWER_LOAD)
+    await core.client.publish_models(build_pair(1), plan=HELD_ON_ALL)
+    await wait_for_hold(core)
+    await apply_behavior(fleet, Behavior(requests_per_s, fallback_share=0.6, miss_cause=miss_cause), 30)
+    assert get_verdict(core) == expected
+
+
+@pytest.mark.parametrize("starts_wave", [False, True])
+@pytest.mark.parametrize(
+    ("behavior", "expected"),
+    [
+        (Behavior(2000, shed_share=0.6), "in_trial"),
+        (Behavior(2000, fallback_share=0.6, miss_cause="hub_queue"), "in_trial"),
+        (Behavior(shed_share=0.6), "rejected"),
+    ],
+)
+@run_on_core(tower_count=5)
+async def test_sites_that_restart_still_know_the_usual_load(core, behavior, expected, starts_wave):
+    fleet = await start_fleet(core)
+    await core.client.publish_models(build_pair(1), plan=RolloutPlan("id=t0,t1,t2", is_held=True))
+    await wait_for_hold(core)
+    if starts_wave:
+        await core.client.promote_import("id=t3,t4")
+        await wait_for_hold(core)
+    fleet.get_behavior = lambda tower_id, content: behavior
+
+    for site_id in SITE_IDS:
+        core.nodes[site_id].restart()
 
     await asyncio.sleep(60)
     assert get_verdict(core) == expected

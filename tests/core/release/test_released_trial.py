@@ -18,14 +18,14 @@ WEST = ("t0", "t3")
 run_on_regions = run_on_core(tower_count=6, regions=REGIONS)
 
 
-async def start_later_import(core, pair, plan):
+async def start_later_import(core, pair, plan, skip_validation=False, skips_first_canary=False):
     """Generation 2 is released, and has had no request."""
     fleet = ScriptedFleet(core, lambda tower_id, content: IDLE if content == 2 else HEALTHY)
     await asyncio.sleep(15)
-    await core.client.publish_models(build_pair(1))
+    await core.client.publish_models(build_pair(1), skip_canary=skips_first_canary)
     await wait_until(lambda: len(fleet.towers_by_generation[2]) == 6)
     await asyncio.sleep(5)
-    await core.client.publish_models(pair, plan=plan)
+    await core.client.publish_models(pair, skip_validation, plan=plan)
     return fleet
 
 
@@ -95,3 +95,46 @@ async def test_deferred_validation_rolls_back_during_a_hold_which_then_starts_ag
     assert (snapshot.state.get_verdict(2), snapshot.released.restores) == ("rejected", 1)
     assert snapshot.head.tower.spec == snapshot.manifests[3].tower.spec
     assert tuple(key for key in core.network.fleet.towers_by_id if snapshot.state.release.get_target(key) == 5) == WEST
+
+
+@pytest.mark.parametrize("released_behavior", [HEALTHY, IDLE])
+@run_on_regions
+async def test_held_import_that_fails_its_validation_ends_and_restores_the_released_one(core, released_behavior):
+    fleet = await start_later_import(core, scale_hub_logits(-1), HELD_IN_WEST, skip_validation=True)
+    await wait_for_hold(core)
+    fleet.get_behavior = lambda tower_id, content: released_behavior if content == 2 else HEALTHY
+    await asyncio.sleep(30)
+
+    await submit_samples(core, 200)
+
+    await wait_until(lambda: core.get_snapshot().state.get_verdict(3) == "rejected")
+    await asyncio.sleep(30)
+    snapshot = core.get_snapshot()
+    assert [item.generation for item in snapshot.state.history if item.kind == "import"] == [1, 2, 3]
+    assert snapshot.manifests[4].restores == 2
+
+
+@run_on_regions
+async def test_promoted_import_that_fails_its_validation_restores_the_one_that_passed_during_its_hold(core):
+    fleet = await start_later_import(core, scale_hub_logits(-1), HELD_IN_WEST, skip_validation=True)
+    await wait_for_hold(core)
+    fleet.get_behavior = lambda tower_id, content: HEALTHY
+    await wait_until(lambda: core.get_snapshot().state.get_verdict(2) == "healthy")
+    await core.client.promote_import()
+
+    await submit_samples(core, 200)
+
+    await wait_until(lambda: core.get_snapshot().state.get_verdict(3) == "rejected")
+    assert core.get_snapshot().manifests[4].restores == 2
+
+
+@pytest.mark.parametrize(("behavior", "expected"), [(HEALTHY, "healthy"), (FAILING, "unhealthy")])
+@run_on_regions
+async def test_import_with_skip_canary_gets_its_verdict_during_a_hold(core, behavior, expected):
+    fleet = await start_later_import(core, build_pair(2), HELD_IN_WEST, skips_first_canary=True)
+    await wait_for_hold(core)
+
+    fleet.get_behavior = lambda tower_id, content: behavior if content == 2 else HEALTHY
+
+    await wait_until(lambda: core.get_snapshot().state.get_verdict(2) == expected)
+    assert core.get_snapshot().released.number == 2 and (await core.client.get_status()).rollout.state == "held"

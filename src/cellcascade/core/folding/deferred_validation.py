@@ -143,7 +143,9 @@ class DeferredValidator:
 
     async def _reject_import(self, base: Snapshot, number: int, reason: str) -> None:
         baseline, state = base.state.unvalidated_imports[number], _remove_import(base.state, number)
-        if baseline in state.failed_ancestors:
+        if baseline is not None and number > state.release.released:  # The released generation has its own checks.
+            baseline = state.release.released
+        elif baseline in state.failed_ancestors:
             baseline = _select_predecessor(state, number) or baseline
         if baseline is not None and baseline in state.retained and not _find_later_imports(state, number):
             state = state.update_record(number, verdict="rejected", reason=reason)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from cellcascade.core.release.checks import MIN_SLOWDOWN_RATIO, TowerCheck, TrialReports
+from cellcascade.core.release.checks import MIN_SLOWDOWN_RATIO, Sample, TowerCheck, TrialReports
 from cellcascade.telemetry.messages import REQUEST_COUNTERS, NodeReport
 from cellcascade.telemetry.node_reports import NodeReports
 
@@ -15,6 +15,10 @@ MIN_SURGE_RATIO = 1.25
 MIN_THROUGHPUT_RATIO = 0.8
 """Shedding takes time too, so an overloaded tower computes somewhat fewer rows than its capacity."""
 MAX_REPORT_GAP_INTERVALS = 2.5
+_LOCAL_MISSES = tuple(f"escalation_misses_total:{cause}" for cause in ("tower_stall", "link_delay", "link_capacity"))
+
+UsualRates = dict[str, tuple[float, float, float]]
+"""By tower ID and check name, the result of `_measure_rates` before the trial."""
 
 
 class UndisturbedIntervals:
@@ -52,11 +56,18 @@ class Load(NamedTuple):
     """The rows that the check does not count as missed."""
 
 
-def measure_load(check: TowerCheck, reports: TrialReports, is_avalanche: bool = False) -> Load:
-    """The generation may cause a rise of the escalated share, so that adds to `rate` only with `is_avalanche`."""
-    current, before = reports.current, reports.baseline
-    usual = (before.first, before.newest) if before and before.report_count > 1 else (current.first, current.previous)
-    usual_requests, usual_rate, usual_throughput = _measure_rates(check, *usual)
+def measure_load(
+    check: TowerCheck, tower_id: str, reports: TrialReports, usual_rates: UsualRates, is_avalanche: bool = False
+) -> Load:
+    """Add the first measurement of the baseline to `usual_rates`, because a site that restarts has no reports of it.
+
+    The generation may cause a rise of the escalated share, so that adds to `rate` only with `is_avalanche`.
+    """
+    current, before, key = reports.current, reports.baseline, f"{tower_id} {check.name}"
+    if key not in usual_rates and before and before.report_count > 1:
+        usual_rates[key] = _measure_rates(check, before.first, before.newest)
+    usual = usual_rates.get(key) or _measure_rates(check, current.first, current.previous)
+    usual_requests, usual_rate, usual_throughput = usual
     requests, rate, throughput = _measure_rates(check, current.previous, current.newest)
     if not is_avalanche:
         rate = usual_rate * requests / usual_requests if usual_requests else 0.0
@@ -73,6 +84,13 @@ def is_surge(check: TowerCheck, tower: NodeReports, load: Load, work_ratio: floa
     is_too_slow = work_ratio >= MIN_SLOWDOWN_RATIO and work_ratio * (1 - miss_share) >= 1
     has_throughput = load.throughput >= MIN_THROUGHPUT_RATIO * load.usual_throughput
     return load.rate > MIN_SURGE_RATIO * load.usual_rate > 0 and miss_share > 0 and has_throughput and not is_too_slow
+
+
+def measure_hub_miss_share(check: TowerCheck, tower: NodeReports) -> float:
+    """Return the share of `check` in the last interval, without the misses that the tower or its link has caused."""
+    sample = check.measure_interval(tower.previous, tower.newest)
+    local_count = tower.newest.sum_counters(_LOCAL_MISSES) - tower.previous.sum_counters(_LOCAL_MISSES)
+    return sample.subtract(Sample(local_count, 0)).mean
 
 
 def is_outage(tower: NodeReports, report_interval_s: float, is_hub_loading: bool) -> bool:

@@ -6,19 +6,25 @@ from msgspec.structs import replace
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.core.policy.state import Trial
+from cellcascade.core.release.baseline import find_verified_generation
 from cellcascade.core.release.controls import Reports
 from cellcascade.core.release.trial import Evidence, TrialEvaluator, TrialHistory
 from cellcascade.core.store.snapshot import Snapshot
 
 
 def find_released_trial(base: Snapshot) -> Trial | None:
-    """Return the enforced stage of a released import that a later generation's stage hides from `get_trial`."""
+    """Return the `fleet` stage of a released import that a later generation's stage hides from `get_trial`."""
     state, release = base.state, base.state.release
-    is_open = state.trial_baseline in state.retained and state.get_verdict(release.released) != "healthy"
-    if not (is_open and state.trial_baseline and base.released and (release.staged or release.canary)):
+    if not (base.released and (later := base.manifests.get(release.staged or release.canary or 0))):
         return None
-    is_import = base.manifests[state.trial_baseline].lineage != base.released.lineage
-    return Trial(release.released, "fleet", state.trial_baseline, True) if is_import else None
+    trial, verdict = Trial(release.released, "fleet", state.trial_baseline, True), state.get_verdict(release.released)
+    if trial.baseline not in state.retained:  # A learned generation continues an unenforced trial by itself.
+        if later.kind != "import" or verdict != "unverified" or release.released in state.failed_ancestors:
+            return None
+        baseline = find_verified_generation(base, trial) or max(state.released_generations[:-1], default=None)
+        trial = trial._replace(baseline=baseline, is_enforced=False)
+    is_import = trial.baseline and base.manifests[trial.baseline].lineage != base.released.lineage
+    return trial if is_import and verdict != "healthy" else None
 
 
 class ReleasedTrial:

@@ -229,10 +229,14 @@ class Releaser:
         return released.find_verdict(fleet, self._status.get_connected_nodes(), asyncio.get_running_loop().time())
 
     async def _finish_released_trial(self, base: Snapshot, evaluator: TrialEvaluator, evidence: Evidence) -> None:
-        if evidence.result == "failed":
+        if evidence.result == "failed" and evaluator.trial.is_enforced:
             await self._roll_back(base, evaluator, "rejected", evidence)
         else:
-            await self._replica.commit_state(base, self._record_verdict(base, base.state, evaluator, evidence))
+            state, number = self._record_verdict(base, base.state, evaluator, evidence), evaluator.trial.generation
+            if state.get_verdict(number) == "healthy":  # A later import that fails its validation now restores it.
+                later = {key: number for key, old in state.unvalidated_imports.items() if key > number and old}
+                state = replace(state, unvalidated_imports=state.unvalidated_imports | later)
+            await self._replica.commit_state(base, state)
             self._log_verdict(evaluator, evidence.result, evidence.description)
 
     def _evaluate_trial(self, base: Snapshot) -> TrialEvaluator | None:
@@ -272,6 +276,8 @@ class Releaser:
     def _build_evaluator(self, base: Snapshot, trial: Trial) -> TrialEvaluator:
         saved = self._saved_history
         history = copy.deepcopy(saved) if saved and saved.trial == trial else TrialHistory(trial)
+        if saved and saved.trial.generation == trial.generation:  # The earlier waves are still checked.
+            history.usual_rates = dict(saved.usual_rates)
         baseline = trial.baseline if trial.is_enforced else find_verified_generation(base, trial) or trial.baseline
         return TrialEvaluator(history, base, self._context.fleet, baseline)
 

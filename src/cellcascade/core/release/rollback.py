@@ -47,7 +47,7 @@ def interrupt_later_import(base: Snapshot, restores: int) -> Snapshot:
     later = base.manifests.get(state.release.staged or state.release.canary or 0)
     if (
         later is None
-        or later.kind != "import"
+        or (later.kind, state.get_verdict(later.number)) != ("import", "in_trial")
         or not is_independent(later, base.manifests[state.release.released], base.manifests[restores])
     ):
         return base

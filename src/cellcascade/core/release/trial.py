@@ -24,9 +24,11 @@ from cellcascade.core.release.controls import ControlInterval, Reports
 from cellcascade.core.release.disturbances import (
     Load,
     UndisturbedIntervals,
+    UsualRates,
     compute_work_ratios,
     is_outage,
     is_surge,
+    measure_hub_miss_share,
     measure_load,
 )
 from cellcascade.core.release.groups import divide_towers
@@ -124,10 +126,11 @@ class TrialHistory(msgspec.Struct):
     """The evidence on which the `canary` stage has passed. Only a failure can then change its result."""
     group_member_ids: set[str] = set()
     """The towers that have voted for a group."""
+    usual_rates: UsualRates = {}
 
     def count_entries(self) -> int:
         id_sets = self.member_ids, self.avalanche_ids, self.degraded_hub_member_ids, self.group_member_ids
-        return sum(map(len, id_sets)) + (self.passed_description is not None)
+        return sum(map(len, id_sets)) + len(self.usual_rates) + (self.passed_description is not None)
 
 
 class TrialEvaluator:
@@ -246,19 +249,24 @@ class TrialEvaluator:
     def _record_disturbances(
         self, fleet: Fleet, towers: Mapping[str, checks.TrialReports], controls: Reports, machines: Reports
     ) -> None:
-        """A surge explains no hub error, and no miss of a hub model that the machines have measured as slower."""
+        """A surge explains no hub error, and no miss in a hub whose machines have measured the model as slower."""
         if self.baseline.is_learned_step:
             return
         loaded_ids = {key for key, machine in machines.items() if self.trial.generation in machine.newest.loads}
         hub_loads = self._measure_hub_loads(fleet, towers, controls) if self._has_new_hub_model else {}
+        usual_rates = self.history.usual_rates
         for key, reports in towers.items():
             tower, hub = reports.current, fleet.get_hub(key)
             tower_ratio, hub_ratio = compute_work_ratios(reports)
             loads: list[tuple[TowerCheck, Load, float]] = [
-                (check, measure_load(check, reports), tower_ratio) for check in (_LATE_DECISIONS, _SHED_ROWS)
+                (check, measure_load(check, key, reports, usual_rates), tower_ratio)
+                for check in (_LATE_DECISIONS, _SHED_ROWS)
             ]
             if hub_loads:
                 loads += [(check, hub_loads[check, hub.id], hub_ratio) for check in (_QUEUE_MISSES, _UNANSWERED)]
+                load = measure_load(_ALL_MISSES, key, reports, usual_rates)
+                if measure_hub_miss_share(_ALL_MISSES, tower) <= MAX_MISS_INCREASE:
+                    loads.append((_ALL_MISSES, load, hub_ratio))
             explained = [check for check, load, ratio in loads if is_surge(check, tower, load, ratio)]
             is_hub_loading = not tower.is_parent_standby and loaded_ids.isdisjoint(item.id for item in hub.machines)
             if is_outage(tower, fleet.telemetry.report_interval_s, is_hub_loading):
@@ -275,7 +283,8 @@ class TrialEvaluator:
         for key, reports in {**others, **towers}.items():
             is_avalanche = key in others or key in self.history.avalanche_ids
             for check in (_QUEUE_MISSES, _UNANSWERED):
-                parts[check, fleet.get_hub(key).id].append(measure_load(check, reports, is_avalanche))
+                load = measure_load(check, key, reports, self.history.usual_rates, is_avalanche)
+                parts[check, fleet.get_hub(key).id].append(load)
         return {key: Load(*map(sum, zip(*loads, strict=True))) for key, loads in parts.items()}
 
     def _select_active(self, towers: Reports) -> Reports:

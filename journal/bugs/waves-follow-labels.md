@@ -10,7 +10,6 @@ of the earlier waves vote with it.
 
 **Rejected.** One filter for each wave: up to 90 kB in every release of 30,000 towers.
 
-**Cost.** Up to 21 kB more in a release, and 500 bytes for each wave. A fault of only the one tower of a later wave rejects nothing. The waves of a
-rollout that 0.5.0 began vote together.
+**Cost.** Up to 21 kB more in a release, and 500 bytes for each wave. A fault of only the one tower of a later wave rejects nothing.
 
 **Tests.** `tests/core/release/test_waves.py` and `test_command_sequences.py`.

@@ -4,7 +4,7 @@ import asyncio
 
 from cellcascade.core.audit import log_command
 from cellcascade.core.policy.state import CoreState
-from cellcascade.core.release.admission import Admission, Command, Operator, check_command
+from cellcascade.core.release.admission import Admission, Command, Operator, check_command, has_skipped_validation
 from cellcascade.core.release.importer import LONG_POLL_S, Importer
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.release.waves import add_wave
@@ -91,7 +91,7 @@ class RolloutService:
             manifest.tower.spec,
             manifest.hub.spec,
             manifest.gates,
-            skip_validation=manifest.provenance.trusted_rows_hash is None,
+            skip_validation=has_skipped_validation(base.state, manifest),
             skip_canary=False,
             label=manifest.provenance.label,
             plan=RolloutPlan(request.selector, is_held=True) if request.selector or request.is_held else None,

@@ -85,7 +85,7 @@ class Rollout(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     is_shadow: bool = False
     """If set, `towers` only score the tower model."""
     earlier_towers: TowerSet = TowerSet()
-    """Of all waves but the last. Only the core reads it. Empty up to release 0.5, so that all waves vote together."""
+    """Of all waves but the last. Only the core reads it. Empty up to release 0.5, whose selectors replace it."""
 
     @property
     def is_complete(self) -> bool:

@@ -63,7 +63,9 @@ class Admission:
         ):
             check_kept_parts(stored, base)
         rows_hash = get_trusted_rows_hash(base.state)
-        is_checked = stored.kind == "import" and stored.provenance.trusted_rows_hash in (None, rows_hash)
+        is_checked = stored.kind == "import" and (
+            stored.provenance.trusted_rows_hash == rows_hash or has_skipped_validation(base.state, stored)
+        )
         if rows_hash and not is_checked and (request is None or request.skip_validation):
             async with self._lock:
                 if self._last_result[0] != (inputs := (stored.number, base.released.number, rows_hash)):
@@ -125,6 +127,12 @@ def check_command(state: CoreState, fleet: Fleet, command: Command) -> None:
 
 def get_trusted_rows_hash(state: CoreState) -> str:
     return state.validation_rows.sha256[:_ROWS_HASH_LENGTH] if state.validation_rows else ""
+
+
+def has_skipped_validation(state: CoreState, stored: Manifest) -> bool:
+    """Release 0.5 stored no `trusted_rows_hash`, so only the record's cause has the options of its `publish`."""
+    words = record.cause.split() if (record := state.get_record(stored.number)) else []
+    return stored.provenance.trusted_rows_hash is None and (words[:1] != ["publish"] or "--skip-validation" in words)
 
 
 def has_served(state: CoreState, number: int) -> bool:

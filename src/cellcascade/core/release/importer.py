@@ -12,7 +12,14 @@ from msgspec.structs import replace
 from cellcascade.config.learning import LearningSettings
 from cellcascade.core.audit import log_command
 from cellcascade.core.policy.state import REMEMBERED_REQUEST_COUNT, RESUMED_REQUEST_PREFIX, CoreState, QueuedImport
-from cellcascade.core.release.admission import Admission, Command, Operator, check_command, get_trusted_rows_hash
+from cellcascade.core.release.admission import (
+    Admission,
+    Command,
+    Operator,
+    check_command,
+    get_trusted_rows_hash,
+    has_skipped_validation,
+)
 from cellcascade.core.release.packing import PackedModel, pack_model
 from cellcascade.core.release.part_sources import check_part_sources, derive_provenance, find_replaced_manifest
 from cellcascade.core.release.refusals import record_refusal
@@ -323,7 +330,7 @@ class Importer:
 
         has_same_schema = await self._has_schema(replaced, pair.schema)
         provenance = derive_provenance(request, replaced, lineage, has_same_schema=has_same_schema)
-        if not request.skip_validation or (command.stored and command.stored.provenance.trusted_rows_hash is not None):
+        if not request.skip_validation or (command.stored and not has_skipped_validation(base.state, command.stored)):
             provenance = replace(provenance, trusted_rows_hash=get_trusted_rows_hash(base.state))
         successor = Successor(
             kind="import",

@@ -98,6 +98,10 @@ def split_waves(rollout: Rollout, fleet: Fleet) -> tuple[dict[str, int | None], 
     all_ids = set(fleet.towers_by_id) if rollout.is_complete else list_members(rollout.towers, fleet)
     indices = {key: index for index, wave in enumerate(rollout.waves[:-1]) for key in wave.sample_hashes}
     earlier = {key: indices.get(compute_short_hash(key)) for key in all_ids if key in rollout.earlier_towers}
+    if not all(wave.sample_hashes for wave in rollout.waves[:-1]):
+        matches = _match_selectors(rollout, fleet, set(earlier) or all_ids)
+        unlisted = {key: index for key, index in matches.items() if not rollout.waves[index].sample_hashes}
+        earlier |= {key: index for key, index in unlisted.items() if index < len(rollout.waves) - 1}
     return earlier, (all_ids - earlier.keys()) or all_ids
 
 
@@ -114,6 +118,18 @@ def record_failed_wave(state: CoreState, number: int, index: int | None) -> Core
     waves[index] = replace(waves[index], result="failed")
     reason = record.reason if len(waves) == 1 or name in record.reason else f"{record.reason} (in {name})"
     return state.update_record(number, waves=tuple(waves), reason=reason)
+
+
+def _match_selectors(rollout: Rollout, fleet: Fleet, tower_ids: set[str]) -> dict[str, int]:
+    """Return the index of the first wave that each tower's labels match, or else 0. Release 0.5 stored nothing else."""
+    indices = dict.fromkeys(tower_ids, 0)
+    towers = [fleet.towers_by_id[key] for key in tower_ids]
+    waves = rollout.waves[:-1] if rollout.earlier_towers.bits else rollout.waves
+    for index, wave in reversed(list(enumerate(waves))):
+        if wave.selector != CANARIES:
+            matched = towers if wave.selector == ALL_TOWERS else select_towers(towers, wave.selector, is_strict=False)
+            indices |= dict.fromkeys((tower.id for tower in matched), index)
+    return indices
 
 
 def _build_wave(selector: str, tower_ids: Collection[str], fleet: Fleet, number: int) -> Wave:

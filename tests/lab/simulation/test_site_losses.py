@@ -52,13 +52,6 @@ def test_core_loses_no_disk_until_a_restored_hub_has_read_its_release(hub_count,
     assert admissions == [True, False, True]
 
 
-OPEN_SEED = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/hub-quorum-gaps.md; another CPU may give another schedule"
-)
-
-
-@pytest.mark.parametrize(
-    "seed", [pytest.param(5907, marks=OPEN_SEED), 6694], ids=["refusal_after_acknowledgement", "wait_for_removed_hub"]
-)
+@pytest.mark.parametrize("seed", [5907, 6694], ids=["refusal_after_acknowledgement", "wait_for_removed_hub"])
 def test_seed_with_a_destroyed_hub_keeps_every_promise(seed):
     assert not simulate_seed(seed).violations.examples

@@ -175,8 +175,9 @@ def test_a_repeated_push_reverts_what_an_interrupted_one_left_unconfirmed(tmp_pa
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(core.push(), 2)
         assert core.get_fleet().links != fleet.links
-        core.problems["tower-1"] = "settings version 1: no contact with a hub node within 5 s"
-        asyncio.get_running_loop().call_later(1, core.reported_versions.update, {"tower-1": reported_version})
+        if reported_version is None:
+            core.problems["tower-1"] = "settings version 1: no contact with a hub node within 5 s"
+            asyncio.get_running_loop().call_later(1, core.reported_versions.update, {"tower-1": None})
         with pytest.raises(InputError, match=r"version 2 was reverted.* tower-1"):
             await core.push()
         assert core.get_fleet().links == fleet.links == load_fleet(tmp_path / "hubs" / "hub-1.toml").links

@@ -236,6 +236,10 @@ async def test_a_hub_is_removed_only_without_towers_and_unfolded_deltas(tmp_path
         assert (await fleet.push()).confirmed_count == 8
         with pytest.raises(CallError, match="of west-a is revoked"):
             await fleet.call_core("a", LIST_SETTINGS, Empty(), "west-a")
+        context = fleet.contexts["a"]  # A removal by a copied file revokes nothing.
+        context.set_fleet(replace(context.fleet, revoked_certificates=frozenset()))
+        with pytest.raises(CallError, match="lists no hub with ID west-a"):
+            await fleet.call_core("a", LIST_SETTINGS, Empty(), "west-a")
 
 
 async def test_a_push_removes_no_hub_before_the_others_store_every_generation(tmp_path, monkeypatch):

@@ -98,10 +98,10 @@ class Push:
         if state.sent_fleet and (sent := decode_fleet(state.sent_fleet)).settings_version > previous.settings_version:
             previous = sent  # The core was restored from before the settings that the other nodes run.
         _check_kept_nodes(previous, deployment.fleet)
-        self._check_deleted_towers(previous)
         if unknown_ids := sorted(set(self._discarded_hub_ids).difference(previous.hubs_by_id, core_fleet.hubs_by_id)):
             raise InputError(f"--discard-hub names {unknown_ids[0]!r}, which is not a hub of the running fleet")
         await self._check_removed_hubs(previous)
+        self._check_deleted_towers(previous)
         await self._read_progress()
         self._forced_ids = self._list_forceable_ids(previous) if force else set()
         await self._check_moves(previous)

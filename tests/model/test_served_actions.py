@@ -9,6 +9,8 @@ import onnx.parser
 import pytest
 from msgspec import convert, msgpack
 from msgspec.structs import replace
+from skl2onnx import to_onnx
+from sklearn.tree import DecisionTreeClassifier
 
 from cellcascade.background.jobs import run_to_completion
 from cellcascade.cli.action_report import report_actions
@@ -103,6 +105,26 @@ def test_stored_temperature_that_raises_the_cost_is_replaced(tmp_path):
     stored = replace(pair.gates[0], tower_temperature=2.5, hub_temperature=2.5, tower_class_weights=(0.8, 2.4))
     calibrated = calibrate_pair(dataclasses.replace(pair, gates=(stored,)), rows, SETTINGS)
     assert measure_cost(calibrated, rows) <= measure_cost(pair, rows)
+
+
+def import_tree(directory, max_depth, class_weight=None):
+    rows = draw_handoff_rows(4000, seed=100)
+    tree = DecisionTreeClassifier(max_depth=max_depth, class_weight=class_weight, random_state=0)
+    onnx.save(to_onnx(tree.fit(rows.features, rows.labels.astype(int)), rows.features[:1]), directory / "tree.onnx")
+    sources = [f"handoff={directory / 'tree.onnx'}"]
+    return prepare_model_pair(*read_model_pair(sources, sources), SETTINGS)
+
+
+def test_temperature_from_few_rows_raises_no_cost_on_other_rows(tmp_path):
+    pair, rows = declare_costs(import_tree(tmp_path, max_depth=12), COSTS), draw_handoff_rows(10000, seed=99)
+    calibrated = (calibrate_pair(pair, draw_handoff_rows(400, seed), SETTINGS) for seed in range(12))
+    assert max(measure_cost(item, rows) for item in calibrated) < 1.05 * measure_cost(pair, rows)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/deep-tree-loses-class-weights.md")
+def test_class_weights_of_a_deep_tree_are_measured(tmp_path):
+    pair = import_tree(tmp_path, max_depth=10, class_weight={0: 1, 1: 10})
+    assert calibrate_pair(pair, draw_handoff_rows(4000, seed=0), SETTINGS).gates[0].tower_class_weights
 
 
 def import_masking_pair(directory, form):

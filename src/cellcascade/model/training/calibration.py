@@ -13,7 +13,7 @@ from cellcascade.model.serving.gate import ConfidenceGate
 from cellcascade.model.serving.heads import HeadSoftmax
 from cellcascade.model.serving.runtime import compute_all_logits
 from cellcascade.model.spec import DecisionType, Floats, Gate, LabelledRows, Model, ModelPair
-from cellcascade.model.training.action_costs import Actions, compare_costs, find_regression
+from cellcascade.model.training.action_costs import MAX_COST_INCREASE, Actions, CostComparison, compare_costs
 from cellcascade.model.training.class_weights import compute_losses
 from cellcascade.model.training.deferral import DeferralRows, fit_deferral
 from cellcascade.model.training.distillation import attach_fallback_models
@@ -101,6 +101,17 @@ def _find_safe_weight(loss_increases: dict[float, float]) -> float:
     return max(safe_weights, default=HUB_WEIGHTS[0])
 
 
+def _shows_harm(comparison: CostComparison) -> bool:
+    return comparison.compute_excess(0, _MIN_HARM_STANDARD_ERRORS) > 0
+
+
+def _excludes_harm(comparison: CostComparison) -> bool:
+    """A few hundred rows often lack the rare, costly labels that would show an increase."""
+    increase = comparison.cost_sum - comparison.reference_sum
+    upper_bound = increase + _MIN_HARM_STANDARD_ERRORS * math.sqrt(comparison.variance)
+    return increase <= 0 and upper_bound <= MAX_COST_INCREASE * comparison.reference_sum
+
+
 def _create_fitters(tower: Model, hub: Model, rows: LabelledRows, weights: Floats) -> dict[int, "_GateFitter"]:
     """Return a fitter for each decision type that has a row which both models answer."""
     tower_logits = compute_all_logits(tower, rows.features)
@@ -156,7 +167,7 @@ class _GateFitter:
             applied_gate = ConfidenceGate(self._heads, [replace(gate, hub_weight=weight)])
             blended = applied_gate.blend_probabilities(tower, hub, rows.decision_types)
             comparison = compare_losses(compute_losses(blended, rows, [gate]), tower_losses, self._weights[indices])
-            is_costlier = self._is_costlier(gate, blended, tower, _MIN_HARM_STANDARD_ERRORS, indices)
+            is_costlier = any(map(_shows_harm, self._compare_costs(gate, blended, tower, indices)))
             increases[weight] = math.inf if is_costlier else comparison.upper_estimate
         return increases
 
@@ -164,7 +175,7 @@ class _GateFitter:
         """Return the temperature of least log loss that does not raise the cost of the model's actions.
 
         A temperature moves the probabilities of a rare class across the thresholds that action costs set, so the loss
-        alone cannot decide. That of `gate` stays if sampling noise can explain the gain over it.
+        alone cannot decide. That of `gate` stays if sampling noise can explain the gain over it, or can hide harm.
         """
         logits = self._hub_logits if for_hub else self._tower_logits
 
@@ -175,14 +186,13 @@ class _GateFitter:
         def evaluate_temperature(temperature: float) -> Floats:
             return compute_losses(compute_probabilities(temperature), self._rows, [gate], for_hub)
 
-        def is_costlier(temperature: float, reference: float, min_standard_errors: float) -> bool:
+        def compare_temperatures(temperature: float, reference: float) -> list[CostComparison]:
             if temperature == reference or not self._schema.get_output(gate.decision_type.label).action_costs:
-                return False  # No temperature changes the most probable class.
-            probabilities = compute_probabilities(temperature), compute_probabilities(reference)
-            return self._is_costlier(gate, *probabilities, min_standard_errors)
+                return []  # No temperature changes the most probable class.
+            return self._compare_costs(gate, compute_probabilities(temperature), compute_probabilities(reference))
 
         previous = gate.hub_temperature if for_hub else gate.tower_temperature
-        previous = 1.0 if is_costlier(previous, 1.0, _MIN_HARM_STANDARD_ERRORS) else previous
+        previous = 1.0 if any(map(_shows_harm, compare_temperatures(previous, 1.0))) else previous
         if is_kept:
             return previous
         best = min(_TEMPERATURES, key=lambda temperature: float(evaluate_temperature(temperature) @ self._weights))
@@ -190,28 +200,23 @@ class _GateFitter:
             losses = evaluate_temperature(previous), evaluate_temperature(candidate)
             if not compare_losses(*losses, self._weights).is_significant:
                 break
-            if not any(is_costlier(candidate, reference, 0) for reference in {previous, 1.0}):
+            comparisons = (item for other in {previous, 1.0} for item in compare_temperatures(candidate, other))
+            if all(map(_excludes_harm, comparisons)):
                 return float(candidate)
         return previous
 
-    def _is_costlier(
-        self,
-        gate: Gate,
-        probabilities: Floats,
-        reference: Floats,
-        min_standard_errors: float,
-        index: slice | NDArray[np.intp] = slice(None),
-    ) -> bool:
+    def _compare_costs(
+        self, gate: Gate, probabilities: Floats, reference: Floats, index: slice | NDArray[np.intp] = slice(None)
+    ) -> list[CostComparison]:
         """Compare the actions on the rows at `index`. Measured class weights never excuse a higher declared cost."""
         rows, applied_gate = select_rows(self._rows, index), ConfidenceGate(self._heads, [gate], self._schema)
         indices = [applied_gate.choose_actions(item, rows.decision_types) for item in (probabilities, reference)]
         has_costs = self._schema.get_output(gate.decision_type.label).action_costs
+        comparisons: list[CostComparison] = []
         for weighted_gate in {gate, replace(gate, tower_class_weights=()) if has_costs else gate}:
             actions, reference_actions = (Actions(item, self._schema, [weighted_gate]) for item in indices)
-            comparisons = compare_costs(rows, actions, reference_actions, self._weights[index])
-            if find_regression(comparisons, 0, min_standard_errors):
-                return True
-        return False
+            comparisons += compare_costs(rows, actions, reference_actions, self._weights[index])
+        return comparisons
 
     def _evaluate_gate(self, gate: Gate) -> tuple[Floats, Floats, Floats]:
         """Return the tower's probabilities, the hub's probabilities and the confidence."""

@@ -144,6 +144,7 @@ class DeltaCluster:
         self.offered_ids = []
         self.offered_holder_ids = []
         self.upload_duration_s = 0
+        self.offer_duration_s = 0
         self.is_downloading = False
         self.views = {machine_id: StubView() for machine_id in MACHINE_IDS}
         self.network = VirtualNetwork(loop, fleet, self.events.append)
@@ -199,6 +200,8 @@ class DeltaCluster:
         partial_batches = {}
 
         async def handle_offer(peer, offer):
+            if self.offer_duration_s:
+                await asyncio.sleep(self.offer_duration_s)
             self.refusals += offer.refusals
             self.offered_ids += offer.delta_ids
             self.offered_holder_ids += offer.holder_ids

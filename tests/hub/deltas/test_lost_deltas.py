@@ -135,6 +135,16 @@ async def test_repeated_offer_to_a_rebuilt_hub_waits_for_the_core(cluster):
     assert len(cluster.list_holders(chunk)) >= 2
 
 
+@pytest.mark.parametrize("informed_id", ["a", "b"])
+@run_on_cluster
+async def test_delta_that_becomes_stale_during_the_lookup_is_not_admitted(cluster, informed_id):
+    cluster.offer_duration_s = 2
+    asyncio.get_running_loop().call_later(PERIOD_S + 1, setattr, cluster.views[informed_id], "head", 14)
+    with contextlib.suppress(RetryLaterError):  # Only the peer knows whether the numbers jumped.
+        assert await offer_refused_delta_to_rebuilt_hub(cluster, False) is RefusalReason.EXPIRED
+    assert cluster.list_events("delta_admitted") == []
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table that matches its restored watermark is trusted")
 @run_on_cluster
 async def test_snapshot_of_one_machine_contradicts_no_acknowledgement(cluster):

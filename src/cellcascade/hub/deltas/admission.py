@@ -316,12 +316,15 @@ class DeltaAdmission:
             return self._start_upload(header) if self._store.get_missing_payload(header.id) else None
         if header.acknowledgement and await self._is_acknowledgement_valid(header, header.acknowledgement):
             return await self._readmit_delta(header, header.acknowledgement.lineage)
+        needs_lookup = self._may_have_lost_verdict(header)
+        overlap = await self._look_up_delta(header) if needs_lookup else Overlap()
+        if needs_lookup or header.acknowledgement:  # `head` is from before an await. None may follow until admission.
+            head = await self._replica.refresh_delta(header)
         header = msgspec.structs.replace(header, acknowledgement=None)
         fleet = self._context.fleet
         reason = find_refusal_reason(header.base_generation, head, self._view, fleet.release.generation_period_s)
         if not reason and self._is_from_lost_fleet(header, header.base_generation):
             reason = RefusalReason.REPLACED
-        overlap = await self._look_up_delta(header) if self._may_have_lost_verdict(header) else Overlap()
         manifest = self._view.get_manifest(header.base_generation)
         if manifest and header.id in overlap.saved and not self._is_forgotten(header, overlap):
             return await self._readmit_delta(header, manifest.lineage)

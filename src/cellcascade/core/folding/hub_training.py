@@ -79,6 +79,9 @@ def train_hub_model(
         for indices in _remove_untrainable_rows(hub, training.rows, draws, min_step_count, bool(settings.hub_trainer)):
             if step_count >= min_step_count and monotonic() > deadline_s:
                 return
+            # A plug-in's steps can be far slower than `min_step_count` assumes, and the alarm would discard them all.
+            if has_trainer_plugin(hub, settings) and monotonic() > deadline_s + _PLUGIN_GRACE_S / 2:
+                return
             step_count += 1
             if len(indices):
                 yield select_rows(training.rows, indices)

@@ -13,6 +13,7 @@ import pickle
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -33,6 +34,8 @@ ResultT = TypeVar("ResultT")
 _MAX_CRASH_COUNT = 2
 _MAX_THREAD_COUNT = 16
 _MAX_ALARM_S = 2**31 - 1
+_EXIT_TIMEOUT_S = 5.0
+"""A normal exit stops the worker processes of a plug-in, but also waits for any thread that it has left."""
 _KILL_RETRY_DELAYS_S = (1.0, 2.0, 4.0, 8.0)
 """SIGKILL usually means that the machine is short of memory, which other processes may have caused."""
 
@@ -56,7 +59,7 @@ def run_in_child(blobs: BlobStore, function: Callable[..., ResultT], *arguments:
         with open(create_memory_file("evaluation"), "w+b", 0) as file:
             _replace_content(file, (function, arguments), {Model: reduce_model})
             code = subprocess.run([sys.executable, "-P", "-m", __name__], stdin=file, env=environment).returncode
-            if not code:
+            if not code and os.fstat(file.fileno()).st_size:  # A plug-in can exit with 0 before there is a result.
                 if isinstance(result := pickle.load(file), MissingBlobError):
                     for ref in refs:  # Only the site's own store reports and repairs a blob.
                         blobs.verify_blob(ref.sha256)
@@ -109,9 +112,12 @@ def _open_blob_store(root: Path) -> BlobStore:
 def _serve_request(file: BinaryIO) -> None:
     try:
         function, arguments = pickle.load(file)
+        file.truncate(0)
         result = function(*arguments)
     except (InputError, OSError) as error:
         result = error
+    except SystemExit as error:  # The parent must not take a plug-in's status for EX_IOERR.
+        sys.exit(repr(error))
     try:
         _replace_content(file, result, {})
     except OSError:
@@ -121,6 +127,13 @@ def _serve_request(file: BinaryIO) -> None:
 if __name__ == "__main__":
     # The site's event loop and etcd keep one core.
     batch_process.current = batch_process.BatchProcess(min(max(int(count_cores()) - 1, 1), _MAX_THREAD_COUNT))
-    with open(0, "r+b", buffering=0) as standard_input:
-        _serve_request(standard_input)
-    os._exit(0)  # A normal exit would wait for any thread that a plug-in has left.
+    exit_code = 1
+    try:
+        with open(0, "r+b", buffering=0) as standard_input:
+            _serve_request(standard_input)
+        exit_code = 0
+    finally:
+        timer = threading.Timer(_EXIT_TIMEOUT_S, os._exit, [exit_code])
+        timer.daemon = True
+        timer.start()
+        print(end="", flush=True)

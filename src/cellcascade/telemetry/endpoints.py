@@ -16,6 +16,7 @@ import msgspec
 
 from cellcascade.errors import InputError
 from cellcascade.node.context import NodeContext
+from cellcascade.node.loop_share import LoopShare
 from cellcascade.telemetry.http_connection import (
     HttpConnection,
     HttpConnectionState,
@@ -117,6 +118,7 @@ class HttpEndpoints:
         for listener in self._listeners:  # A successor with another address would not accept these.
             self._accept_connections(listener, EPOLLIN)
         self._close_listeners()
+        share = LoopShare()
         while self._connections:
             for connection in sorted(self._connections, key=_get_last_active_ns, reverse=True):
                 connection.is_suspended = True
@@ -124,7 +126,7 @@ class HttpEndpoints:
                     if state := connection.export_state():
                         send_state(state, connection.socket.fileno())
                     connection.close()
-                    await asyncio.sleep(0)
+                    await share.pause_if_due()
             await asyncio.sleep(_RELEASE_INTERVAL_S)
 
     def add_connection(self, client_socket: socket.socket) -> HttpConnection:

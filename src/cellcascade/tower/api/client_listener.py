@@ -15,6 +15,7 @@ from cellcascade.errors import InputError
 from cellcascade.model.client_schema import ClientSchema
 from cellcascade.model.schema import Schema
 from cellcascade.node.context import NodeContext
+from cellcascade.node.loop_share import LoopShare
 from cellcascade.protocol.client import (
     ESCALATED_DEADLINE_NS,
     MAX_PAYLOAD_BYTES,
@@ -287,7 +288,7 @@ class ClientListener:
         self, send_state: Callable[[NativeConnectionState | LateFrames, int | None], None], is_ready: Callable[[], bool]
     ) -> None:
         """Stop accepting, and pass on each connection between two reads, once `is_ready` returns True."""
-        self._is_released, connection_ids = True, itertools.count()
+        self._is_released, connection_ids, share = True, itertools.count(), LoopShare()
         if self.listener:  # A cancelled `sock_accept` could drop the connection that it has just accepted.
             asyncio.get_running_loop().remove_reader(self.listener.fileno())
         await asyncio.sleep(0)
@@ -303,7 +304,7 @@ class ClientListener:
                     state = connection.export_state(connection_id, partial(forward_frame, connection_id))
                     send_state(state, connection.socket.fileno())
                     connection.close()
-                    await asyncio.sleep(0)
+                    await share.pause_if_due()
             await asyncio.sleep(_RELEASE_INTERVAL_S)
 
     def adopt_connection(self, client_socket: socket.socket, state: NativeConnectionState) -> None:

@@ -18,6 +18,7 @@ from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.generation.manifest import Signed
 from cellcascade.link.datagram.tower_link import PathEstimates
 from cellcascade.link.sockets import wait_until_readable
+from cellcascade.node.loop_share import LoopShare
 from cellcascade.node.takeover import get_peer_credentials
 from cellcascade.tower.daemon import TowerState
 
@@ -86,6 +87,7 @@ class Channel:
         self._unsent = deque[tuple[memoryview, list[int]]]()
         self._data, self._descriptors = bytearray(), deque[int]()
         self._read_indices = itertools.count(1)
+        self._share = LoopShare()
 
     def send_message(self, message: Message, descriptor: int | None = None) -> None:
         """Queue `message` with a duplicate of `descriptor`, and send what the socket takes."""
@@ -130,7 +132,7 @@ class Channel:
     async def _read_bytes(self, size_bytes: int) -> None:
         while len(self._data) < size_bytes:
             if next(self._read_indices) % _READS_PER_ITERATION == 0:
-                await asyncio.sleep(0)
+                await self._share.pause_if_due()
             try:
                 data, descriptors, _, _ = socket.recv_fds(self.socket, _READ_BYTES, 1)
             except (BlockingIOError, ConnectionResetError):  # The peer's last messages follow a reset.

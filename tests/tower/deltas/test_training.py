@@ -82,7 +82,8 @@ async def test_too_few_outcomes_carry_over_to_the_next_period_and_generation():
     assert (content.base_generation, content.row_count + len(decode_sample(content.sample).rows)) == (6, 20)
 
 
-async def test_taken_outcomes_include_those_in_training_and_yield_no_delta(monkeypatch):
+def delay_training(monkeypatch):
+    """Return an event that a training sets, and one that it awaits."""
     has_started, may_finish, run_long_job = asyncio.Event(), asyncio.Event(), training.run_long_job
 
     async def run_delayed_job(*arguments):
@@ -91,6 +92,27 @@ async def test_taken_outcomes_include_those_in_training_and_yield_no_delta(monke
         return await run_long_job(*arguments)
 
     monkeypatch.setattr(training, "run_long_job", run_delayed_job)
+    return has_started, may_finish
+
+
+@pytest.mark.parametrize(("restores", "discarded_count"), [(None, 0), (5, 200)], ids=["import", "rollback"])
+async def test_new_lineage_takes_or_counts_the_outcomes_in_training(monkeypatch, restores, discarded_count):
+    has_started, may_finish = delay_training(monkeypatch)
+    async with run_trainer() as (trainer, results):
+        trainer.add_outcomes(draw_rows(200))
+        await has_started.wait()
+        activate_model(trainer, get_trained_pair().tower, number=7, lineage=7, restores=restores)
+        assert trainer._context.metrics["discarded_outcomes_total"] == discarded_count
+        if discarded_count:
+            assert (await results.get())["event"] == "outcomes_discarded"
+        trainer.add_outcomes(draw_rows(132))
+        may_finish.set()
+        content = await results.get()
+    assert (content.lineage, content.row_count) == (7, 300 - discarded_count)
+
+
+async def test_taken_outcomes_include_those_in_training_and_yield_no_delta(monkeypatch):
+    has_started, may_finish = delay_training(monkeypatch)
     async with run_trainer() as (trainer, results):
         trainer.add_outcomes(draw_rows(200))
         await has_started.wait()
@@ -100,6 +122,22 @@ async def test_taken_outcomes_include_those_in_training_and_yield_no_delta(monke
         may_finish.set()
         assert (await results.get()).row_count == 100
         assert trainer.take_outcomes() is None
+
+
+async def test_import_with_the_same_schema_copies_no_outcome():
+    async with run_trainer() as (trainer, _):
+        trainer.add_outcomes(draw_rows(500))
+        features = trainer._reservoir.get_rows().features
+        activate_model(trainer, get_trained_pair().tower, number=6, lineage=6)
+        assert np.shares_memory(trainer.take_outcomes().rows.features, features)
+
+
+def test_merge_does_not_import_numpy_random(monkeypatch):
+    reservoir, rows = OutcomeReservoir(100, 8, Random(0)), draw_rows(100)
+    monkeypatch.setattr(np, "random", None)
+    for _ in range(2):
+        reservoir.merge_sample(rows, outcome_count=150)
+    assert (reservoir.added_count, len(reservoir.get_rows())) == (300, 100)
 
 
 @pytest.mark.parametrize("has_new_input", [False, True])

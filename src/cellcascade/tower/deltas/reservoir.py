@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from cellcascade.background.shared_memory import allocate_buffers
 from cellcascade.model.format.rows import concatenate_rows, select_rows
 from cellcascade.model.spec import LabelledRows
-from cellcascade.model.training.update import draw_random_integers
+from cellcascade.model.training.update import draw_permutation, draw_random_integers
 
 _MAX_PENDING_ROWS = 512
 
@@ -50,15 +50,20 @@ class OutcomeReservoir:
 
     def merge_sample(self, rows: LabelledRows, outcome_count: int) -> None:
         """Add `outcome_count` outcomes, of which `rows` is a uniform sample. A small sample lowers the capacity."""
-        parts, counts = (self.get_rows(), rows), (self.added_count, outcome_count)
+        own_rows, total_count = self.get_rows(), self.added_count + outcome_count
         if len(rows) < outcome_count:
             self._rows = select_rows(self._rows, slice(len(rows)))
-        self.added_count = self._sampled_count = sum(counts)
-        generator, size = np.random.default_rng(self._random.getrandbits(64)), min(len(self._rows), sum(counts))
-        own_count = np.count_nonzero(generator.choice(sum(counts), size, replace=False) < counts[0])
-        selections = zip(parts, (own_count, size - own_count), strict=True)
-        merged = concatenate_rows([select_rows(part, generator.permutation(len(part))[:n]) for part, n in selections])
-        self._store_rows(slice(size), merged)
+        size = min(len(self._rows), total_count)
+        # Random rounding gives each outcome the same probability.
+        own_count = (size * self.added_count + self._random.randrange(total_count)) // total_count
+        self._store_rows(slice(own_count), self._draw_rows(own_rows, own_count))
+        self._store_rows(slice(own_count, size), self._draw_rows(rows, size - own_count))
+        self.added_count = self._sampled_count = total_count
+
+    def _draw_rows(self, rows: LabelledRows, row_count: int) -> LabelledRows:
+        if row_count == len(rows):
+            return rows
+        return select_rows(rows, draw_permutation(self._random, len(rows))[:row_count])
 
     def _sample_pending_rows(self) -> None:
         rows, capacity = concatenate_rows(self._pending), len(self._rows)

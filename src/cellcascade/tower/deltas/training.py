@@ -77,8 +77,11 @@ class TowerTrainer:
         previous, self._active = self._active, (manifest, model, served_model)
         if previous is not None and previous[0].lineage != manifest.lineage:
             self._objective, self._requests = PLAIN_OBJECTIVE, {}
-            if sample := self._take_sample():
+            can_stay = previous[2].schema == served_model.schema and not _has_rollback_between(previous[0], manifest)
+            if not can_stay and (sample := self._take_sample()):
                 self._return_sample(previous[0], previous[2].schema, sample)
+            if self._is_not_sealing.is_set():  # The hub would refuse a delta of the replaced lineage.
+                self._abandon_training()
         self.scorer.set_model(served_model)
 
     def get_scores(self) -> Scores:
@@ -208,8 +211,7 @@ class TowerTrainer:
             return
         if self._training is None:
             return
-        if self._active[0].lineage == manifest.lineage:
-            self._objective = objective
+        self._objective = objective
         self._context.metrics["trained_rows_total"] += content.row_count
         self._is_not_sealing.clear()
         try:

@@ -326,6 +326,17 @@ def test_history_covers_the_columns_beyond_an_encoded_profile_and_accepts_a_chan
     assert not add_profiles(2, 2000 + ACCEPTANCE_TIME_S, 10 + HOLD_PROFILE_COUNT)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only calibration rows show the range of such an input")
+def test_hour_of_the_day_may_step_without_calibration_rows():
+    random = np.random.default_rng(0)
+    detector = DriftDetector(np.full_like(profiles.compute_profile(draw_features(random)), np.nan))
+    columns = set()
+    for index, value in enumerate(np.repeat([*range(24), 0], 20)):
+        detector.add_profile(profiles.compute_profile(set_value(1, value)(draw_features(random))), 180 * index)
+        columns |= {finding.column for finding in detector.list_findings()}
+    assert not columns
+
+
 @pytest.mark.parametrize(("hour", "expected"), [(0, set()), (-12, {1})])
 def test_hour_of_the_day_may_step_within_the_range_of_the_calibration_rows(hour, expected):
     random = np.random.default_rng(0)

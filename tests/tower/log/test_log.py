@@ -322,6 +322,17 @@ async def test_unreadable_and_undeletable_index_costs_only_its_hour(tower, monke
     assert "cannot delete" in tower.context.conditions["decision_log_incomplete"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lines of an index have no checksum")
+async def test_damaged_index_line_that_is_valid_json_gets_a_note(tower):
+    await tower.write_batches(1)
+    await tower.stop_process()
+    [path] = tower.context.disk.root.glob("decisions/*.index")
+    path.write_bytes(path.read_bytes().replace(b'"last_ms":18', b'"last_ms":10'))  # One bit of the time.
+    await tower.start_process()
+    answer, records = await tower.query_log(since_ms=START_MS)
+    assert len(records) == 1000 or answer.dropped
+
+
 async def test_surge_is_written_before_the_flush_interval_ends(tower, monkeypatch):
     monkeypatch.setattr(writer, "FLUSH_INTERVAL_S", 1000)
     assert await tower.log.wait_for_flush(20)

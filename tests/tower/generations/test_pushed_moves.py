@@ -290,10 +290,15 @@ def test_tower_takes_a_rollback_at_its_former_hub_after_the_trial_of_its_move(tm
             fleet.start_move("third", "new")
             await asyncio.sleep(5)
             fleet.tower.context.has_reverted_move = has_failed
-            await cluster.wait_for_towers(cluster.core.roll_back(1), 5, [TOWER_ID])
+            number = cluster.core.roll_back(1)
+            await asyncio.sleep(5)
+            numbers.extend((cluster.active[TOWER_ID], number))
+            fleet.tower.context.has_reverted_move = False
         await fleet.pushing
 
+    numbers = []
     run_on_moving_fleet(roll_back, tmp_path)
+    assert numbers[0] == numbers[1]
 
 
 def test_tower_that_awaits_its_move_takes_a_rollback_at_its_home_hub(tmp_path):

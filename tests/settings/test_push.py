@@ -139,7 +139,7 @@ async def test_a_hub_that_loses_the_core_reverts_without_the_operator(tmp_path):
             del document["towers"][1]
             for machine in document["hubs"][0]["machines"]:
                 machine["routes"] = {"a": UNUSED_HOST, "b": UNUSED_HOST}
-        push, context = asyncio.create_task(fleet.push()), fleet.contexts["east-a"]
+        push, context = asyncio.create_task(fleet.push(force=True)), fleet.contexts["east-a"]
         await wait_until(lambda: context.fleet.get_node("east-a").routes)
         await cancel_tasks([push])
         await wait_until(lambda: "settings_reverted" in context.conditions)

@@ -13,7 +13,7 @@ from cellcascade.generation.model_store import list_model_blobs
 from cellcascade.generation.operator_messages import READ_ARCHIVED_BLOB, READ_ARCHIVED_MANIFEST
 from cellcascade.generation.recovery_messages import READ_SIGNED_MANIFEST, ArchivedBranch
 from cellcascade.generation.transfer import BlobUnavailableError, HashMismatchError, PeerSource, download_blob
-from cellcascade.link.rpc import RejectedError, RetryLaterError, Transport
+from cellcascade.link.rpc import RejectedError, RetryLaterError, Transport, UnreachableError
 from cellcascade.storage.archive_disk import READ_TIMEOUT_S
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
@@ -70,7 +70,7 @@ class ArchiveClient:
         )
 
     async def _read_any_archive(self, read: Callable[[str], Awaitable[ResultT]]) -> ResultT:
-        """Each site has its own archive, so only a refusal by all of them is final."""
+        """Each site has its own archive, so a refusal is final only once the other site has refused or timed out."""
         refusals: dict[str, str] = {}
 
         async def read_archive(site_id: str) -> ResultT:
@@ -82,5 +82,10 @@ class ArchiveClient:
                 raise RetryLaterError(refusals[site_id])
             raise InputError(f"generation {self._number} is no longer retained; {'; '.join(refusals.values())}")
 
-        result: ResultT = await self._retry_on_sites(read_archive)
+        try:
+            result: ResultT = await self._retry_on_sites(read_archive)
+        except UnreachableError as error:
+            if not refusals:
+                raise
+            raise InputError(f"generation {self._number} is no longer retained; {error}") from error
         return result

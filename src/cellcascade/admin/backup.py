@@ -96,7 +96,8 @@ def list_missing_content(index: BackupIndex) -> list[str]:
     state = msgspec.msgpack.decode(index.state, type=_StateReferences)
     numbers = {*state.retained, *state.release.pinned}.difference(index.generations, state.release.pending_folds)
     missing = [f"generation {number}" for number in sorted(numbers)]
-    missing += [f"the archived generation {number}" for number in index.archived_tips if number not in index.branches]
+    absent_tips = {*index.archived_tips, *index.absent_tips}.difference(index.branches)
+    missing += [f"the archived generation {number}" for number in sorted(absent_tips)]
     missing += [f"the list of an archive ({problem})" for problem in index.unlisted_archives]
     if state.validation_rows is not None and state.validation_rows not in index.blobs:
         missing.append("the trusted validation rows")

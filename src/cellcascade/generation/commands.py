@@ -20,6 +20,8 @@ VALIDATION = "validation"
 VALIDATION_SCHEMA = "validation schema"
 """The core commits it when a release adds names to the columns of the trusted rows."""
 REVOCATIONS = "revocations"
+ARCHIVE_LOSS = "archive loss"
+"""The core commits it when `release.expire_branches` is set and no archive has the branches of release 0.5.0."""
 MAX_RELEASES_PER_GENERATION = 1000
 MAX_UNPINNED_SUBJECT_COUNT = 256
 """Every tower downloads the release. The ranges below stand for older `unpin` commands."""
@@ -57,6 +59,11 @@ def record_command(release: Release, subject: str, min_generation: int) -> Relea
     if subject.startswith(_PIN_PREFIX):  # The core has lost no commit since its last skip.
         subjects.append(f"{_PIN_RANGE_PREFIX}{min_generation * MAX_RELEASES_PER_GENERATION * (min_generation > 1)}")
     return _replace_sequences(release, get_command_sequences(release) | dict.fromkeys(subjects, release.sequence + 1))
+
+
+def has_unnamed_tips(release: Release) -> bool:
+    """Return whether the archives must have branch tips of release 0.5.0, which `archived_tips` does not name."""
+    return release.has_archived_tips and ARCHIVE_LOSS not in get_command_sequences(release)
 
 
 def has_newer_command(release: Release, other: Release) -> bool:

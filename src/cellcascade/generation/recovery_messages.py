@@ -61,6 +61,8 @@ class BackupIndex(msgspec.Struct, frozen=True):
     branches: dict[int, ArchivedBranch] = {}
     unlisted_archives: list[str] = []
     """The errors of the sites whose archives may have further tips."""
+    absent_tips: list[int] = []
+    """The tips that the release names, and that no connected site's archive lists."""
 
 
 class RestoreProgress(msgspec.Struct, frozen=True):

@@ -122,7 +122,15 @@ async def archive_fold(core):
 
 
 @pytest.mark.parametrize(
-    ("fault", "later_limit"), [("", 1), ("replaced leader", 1), ("unreadable", 1), ("unreadable", 32), ("unmounted", 1)]
+    ("fault", "later_limit"),
+    [
+        ("", 1),
+        ("replaced leader", 1),
+        ("unreadable leader", 1),
+        ("unreadable", 1),
+        ("unreadable", 32),
+        ("unmounted", 1),
+    ],
 )
 @run_on_core(run_simulated_hub, retained_generations=2, retained_branches=1)
 async def test_delta_of_an_archived_tip_is_not_folded_again_after_a_core_loss(core, fault, later_limit):
@@ -130,8 +138,9 @@ async def test_delta_of_an_archived_tip_is_not_folded_again_after_a_core_loss(co
     archives = {key: core.nodes[key].archive for key in core.network.fleet.site_ids}
     files = {key: dict(archive.files) for key, archive in archives.items()}
     for site_id, archive in archives.items():
-        archive.is_unreadable = fault == "unreadable"
-        if fault == "unmounted" or (fault == "replaced leader" and site_id == await core.get_leader_id()):
+        is_leader = site_id == await core.get_leader_id()
+        archive.is_unreadable = fault == "unreadable" or (fault == "unreadable leader" and is_leader)
+        if fault == "unmounted" or (fault == "replaced leader" and is_leader):
             archive.restore_files({})
     fleet = core.network.fleet
     core.network.fleet = replace(fleet, release=replace(fleet.release, retained_branches=later_limit))
@@ -207,3 +216,82 @@ async def test_tip_is_read_although_an_import_after_exclude_has_drawn_another_fl
     disconnect_machines(core, [])
 
     await wait_until(lambda: delta.id in core.get_snapshot().ledger and not core.get_snapshot().state.get_read_back())
+
+
+def set_expiry(core, is_enabled):
+    fleet = core.network.fleet
+    core.network.fleet = replace(fleet, release=replace(fleet.release, expire_branches=is_enabled))
+    for site_id in fleet.site_ids:
+        core.nodes[site_id].context.fleet = core.network.fleet
+
+
+async def convert_to_release_0_5_0(core):
+    """It named no archived tip in the release, and marked each only at the leading site. Return that site."""
+    leader_id = await core.get_leader_id()
+    replica = core.services[leader_id].replica
+    base = await replica.read_snapshot()
+    await replica.commit_state(base, base.state.update_release(archived_tips=(), has_archived_tips=True))
+    await asyncio.sleep(5)
+    for site_id in set(core.network.fleet.site_ids) - {leader_id}:
+        node = core.nodes[site_id]
+        node.archive.restore_files({key: data for key, data in node.archive.files.items() if "tips/" not in key})
+        node.restart()
+    await asyncio.sleep(30)
+    return leader_id
+
+
+@TOPOLOGIES
+def test_backup_has_or_names_the_tips_of_release_0_5_0_without_the_archive_that_marked_them(core_ids):
+    @run_on_core(run_simulated_hub, core_ids=core_ids, retained_generations=2, retained_branches=1)
+    async def run_test(core):
+        *_, number = await archive_fold(core)
+        core.nodes[await convert_to_release_0_5_0(core)].archive.restore_files({})
+
+        index = await write_backup(core.client, VirtualDisk())
+
+        has_other_site = len(core_ids) > 1
+        assert (number in index.branches, not list_missing_content(index)) == (has_other_site, has_other_site)
+
+    run_test()
+
+
+@pytest.mark.parametrize("loss", ["archive", "model", "receipt"])
+@run_on_core(run_simulated_hub, retained_generations=2, retained_branches=1)
+async def test_backup_is_written_while_only_a_stopped_site_has_an_archived_branch(core, loss):
+    *_, number = await archive_fold(core)
+    leader_id, manifest = await core.get_leader_id(), core.get_snapshot().manifests[number]
+    for site_id in set(core.network.fleet.site_ids) - {leader_id}:
+        core.nodes[site_id].power_off()
+    if loss == "archive":
+        core.nodes[leader_id].archive.restore_files({})
+    else:
+        ref = manifest.receipt if loss == "receipt" else manifest.tower.spec
+        core.nodes[leader_id].archive.delete_file(f"blobs/{ref.sha256}")
+    start_s = asyncio.get_running_loop().time()
+
+    index = await write_backup(core.client, backup := VirtualDisk())
+
+    assert loss != "archive" or asyncio.get_running_loop().time() < start_s + 30
+    assert (number in index.branches) == (loss == "receipt")
+    assert (f"the archived generation {number}" in list_missing_content(index)) == (loss != "receipt")
+    assert await restore_backup(core.client, backup) == index.generations
+
+
+@pytest.mark.parametrize("is_from_release_0_5_0", [False, True])
+@run_on_core(run_simulated_hub, core_ids=("east",), retained_generations=2, retained_branches=1)
+async def test_accepted_loss_of_the_archive_delays_no_later_backup_or_recovery(core, is_from_release_0_5_0):
+    await archive_fold(core)
+    if is_from_release_0_5_0:
+        await convert_to_release_0_5_0(core)
+    core.nodes["east"].archive = VirtualDisk()
+    restore_disks(core)
+    await asyncio.sleep(60)
+    set_expiry(core, True)
+    await wait_until(lambda: not core.get_snapshot().state.get_read_back())
+    await asyncio.sleep(5)
+    set_expiry(core, False)
+
+    assert not list_missing_content(await write_backup(core.client, VirtualDisk()))
+    restore_disks(core)
+    await core.client.get_current_status()
+    await wait_until(lambda: not core.get_snapshot().state.get_read_back())

@@ -98,6 +98,32 @@ async def test_backup_of_a_lost_fleet_does_not_undo_the_pause_of_the_rebuilt_one
     assert core.get_snapshot().state.paused
 
 
+@pytest.mark.parametrize("has_later_command", [False, True])
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_backup_overrides_only_the_older_commands_of_a_fleet_that_boots_from_images(core, has_later_command):
+    await core.client.publish_models(build_pair(1), True, True)
+    await core.client.set_paused(False)
+    await asyncio.sleep(10)
+    nodes = [core.nodes[key] for key in ("east", *MACHINE_IDS)]
+    images = [(disk, dict(disk.files)) for node in nodes for disk in (node.disk, node.watermark, node.volatile)]
+    await core.client.roll_back(1)
+    await core.client.set_paused(True)
+    await write_backup(core.client, backup := VirtualDisk())
+    for node in nodes:
+        node.lose_power()
+    for disk, files in images:
+        disk.restore_files(files)
+    for node in nodes:
+        node.restart()
+    assert not (await core.client.get_current_status()).paused and core.get_snapshot().state.min_generation == 1
+    if has_later_command:
+        await core.client.set_paused(False)
+
+    await restore_backup(core.client, backup)
+
+    assert is_released(core, 1) and core.get_snapshot().state.paused != has_later_command
+
+
 @pytest.mark.parametrize("is_ended", [False, True])
 @run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
 async def test_shadow_run_and_the_rollback_of_an_excluded_hub_both_apply(core, is_ended):

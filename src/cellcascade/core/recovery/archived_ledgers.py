@@ -6,9 +6,11 @@ still holds such a delta would have it folded a second time.
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable
 
 import msgspec
+from msgspec.structs import replace
 
 from cellcascade.config.fleet import Role
 from cellcascade.core.store.archive_reader import (
@@ -22,6 +24,7 @@ from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.delta.id_set import DeltaIdSet
 from cellcascade.errors import DECODE_ERRORS, InputError
+from cellcascade.generation import commands
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.manifest import Manifest, Signed
 from cellcascade.generation.messages import BlobRequest
@@ -49,6 +52,10 @@ class ArchivedLedgers:
         self._replica = replica
         self._keyring = keyring
         self._marked_numbers: set[int] = set()
+        self._next_copy_s = 0.0
+        """When to ask the other site for the marks of release 0.5.0."""
+        self._checked_tips: object = None
+        """The release's records of archived tips that `forget_lost_tips` has last found in the archives."""
         router.add_handler(LIST_TIPS, self._handle_listing)
 
     async def read_ledger(self, base: Snapshot) -> Ledger:
@@ -73,7 +80,7 @@ class ArchivedLedgers:
         read_numbers = {number for _, (number, _, ref) in tips if ref in read_refs}
         known_numbers = {*state.covered_archived_tips, *state.retained, *read_numbers}
         unread = sorted(set(state.release.archived_tips) - known_numbers)
-        may_lack_unnamed_tips = state.release.has_archived_tips and bool(problems or not read_numbers)
+        may_lack_unnamed_tips = commands.has_unnamed_tips(state.release) and bool(problems or not read_numbers)
         if (unread or may_lack_unnamed_tips) and not self._context.fleet.release.expire_branches:
             cause = "; ".join(problems.values()) or f"no site has generations {unread or 'that have left the core'}"
             raise RetryLaterError(
@@ -87,13 +94,8 @@ class ArchivedLedgers:
         found: list[tuple[str, ArchivedTip]] = []
         problems = {}
         for site_id in sorted(self._context.fleet.site_ids, key=self._context.node_id.__ne__):
-            min_number = 0
             try:
-                while tips := await self._fetch_tips(site_id, min_number):
-                    found += [(site_id, tip) for tip in tips]
-                    min_number = tips[-1][0] + 1
-            except RejectedError:  # Release 0.4.3 lists no tips.
-                continue
+                found += [(site_id, tip) for tip in await self._list_site_tips(site_id)]
             except (CallError, OSError) as error:
                 problems[site_id] = f"{site_id}: {error}"
         return found, problems
@@ -109,10 +111,44 @@ class ArchivedLedgers:
 
     async def mark_tips(self) -> None:
         """Mark the tips that have left the core in this site's archive, whichever site has led at that time."""
-        numbers = set(self._replica.snapshot.state.release.archived_tips)
-        if (archive := self._context.archive) and numbers - self._marked_numbers:
+        context, release = self._context, self._replica.snapshot.state.release
+        if not (archive := context.archive):
+            return
+        if (numbers := set(release.archived_tips)) - self._marked_numbers:
             await asyncio.to_thread(_write_marks, archive, numbers)
             self._marked_numbers = numbers
+        if commands.has_unnamed_tips(release) and (now_s := asyncio.get_running_loop().time()) >= self._next_copy_s:
+            with contextlib.suppress(CallError):  # The other site is down.
+                other_ids = set(context.fleet.site_ids) - {context.node_id}
+                numbers = {number for key in other_ids for number, _, _ in await self._list_site_tips(key)}
+                if numbers:
+                    await asyncio.to_thread(_write_marks, archive, numbers)
+                # An archive without tips may be unmounted.
+                self._next_copy_s = math.inf if numbers else now_s + context.fleet.release.generation_period_s
+
+    async def forget_lost_tips(self, base: Snapshot) -> None:
+        """With `release.expire_branches`, remove the tips that no archive has from the release."""
+        state, release = base.state, base.state.release
+        records = release.archived_tips, commands.has_unnamed_tips(release)
+        if not self._context.fleet.release.expire_branches:
+            self._checked_tips = None
+        elif any(records) and records != self._checked_tips:
+            tips, problems = await self.list_tips()
+            numbers = {number for _, (number, _, _) in tips}
+            release = replace(release, archived_tips=tuple(key for key in release.archived_tips if key in numbers))
+            if commands.has_unnamed_tips(release) and not numbers:
+                release = commands.record_command(release, commands.ARCHIVE_LOSS, state.min_generation)
+            if release == state.release:
+                self._checked_tips = records
+            elif not problems:
+                await self._replica.commit_state(base, replace(state, release=release).update_release())
+
+    async def _list_site_tips(self, site_id: str) -> list[ArchivedTip]:
+        found: list[ArchivedTip] = []
+        with contextlib.suppress(RejectedError):  # Release 0.4.3 lists no tips.
+            while tips := await self._fetch_tips(site_id, found[-1][0] + 1 if found else 0):
+                found += tips
+        return found
 
     async def _fetch_tips(self, site_id: str, min_number: int) -> list[ArchivedTip]:
         if site_id == self._context.node_id:

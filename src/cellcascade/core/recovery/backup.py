@@ -99,17 +99,20 @@ class BackupService:
             if not is_lost or has_expired or state.validation_rows != rows:
                 raise RetryLaterError(f"{self._context.node_id} is still fetching {len(set(awaited))} blobs")
         tips, problems = await self._archives.list_tips()
-        archived, release = {number for _, (number, _, _) in tips}, snapshot.state.release
-        if not self._context.fleet.release.expire_branches:
-            archived.update(release.archived_tips)
+        listed, release = {number for _, (number, _, _) in tips}, snapshot.state.release
+        is_required = not self._context.fleet.release.expire_branches
+        absent = set(release.archived_tips if is_required else ()) - listed
+        if is_required and commands.has_unnamed_tips(release) and not (listed or problems):
+            problems = {"": "no site has the branches that release 0.5.0 has archived"}
         # The release names the last tips. Release 0.5.0 named none, and marked them only at the leading site.
-        has_unnamed_tips = release.has_archived_tips or len(release.archived_tips) == MAX_ARCHIVED_TIP_COUNT
+        has_unnamed_tips = commands.has_unnamed_tips(release) or len(release.archived_tips) == MAX_ARCHIVED_TIP_COUNT
         log_command(self._context.log, peer.node_id, "backup")
         return BackupIndex(
             msgspec.msgpack.encode(snapshot.state),
             generations,
             list(dict.fromkeys(refs)),
-            archived_tips=sorted(archived.difference(generations)),
+            archived_tips=sorted(listed.difference(generations)),
+            absent_tips=sorted(absent.difference(generations)),
             unlisted_archives=list(problems.values()) if has_unnamed_tips else [],
         )
 
@@ -149,14 +152,15 @@ class BackupService:
         if await blobs.list_missing([state.manifests]):
             return RestoreProgress(missing=[state.manifests])
         try:
-            for signed in decode_manifest_list(await blobs.read_blob(state.manifests)):
-                verify_record(signed, Manifest, self._keyring)
+            signed_manifests = decode_manifest_list(await blobs.read_blob(state.manifests))
+            tokens = {verify_record(item, Manifest, self._keyring).provenance.fleet_token for item in signed_manifests}
         except (msgspec.DecodeError, InputError) as error:
             raise InputError(f"this is not a backup of this deployment: {error}") from error
         if missing := await blobs.list_missing(index.blobs):
             return RestoreProgress(missing=missing)
         self._leadership.check_can_commit()
-        self._coordinator.require_epoch_above(state.release)
+        head = self._replica.snapshot.head
+        self._coordinator.require_epoch_above(state.release, head is not None and head.provenance.fleet_token in tokens)
         try:
             async with asyncio.timeout(REPLICATION_STEP_S):
                 last_version = self._replica.snapshot.record.version + PINNED_VERSION_COUNT

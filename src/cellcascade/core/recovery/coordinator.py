@@ -109,12 +109,16 @@ class RecoveryCoordinator:
     def _is_replaced(self) -> bool:
         return self._replica.snapshot.state.min_generation == self._replaced_epoch
 
-    def require_epoch_above(self, release: Release) -> None:
-        """Raise RetryLaterError until the core's numbers and sequences are above those of `release`."""
+    def require_epoch_above(self, release: Release, is_own_fleet: bool) -> None:
+        """Raise RetryLaterError until the core's numbers and sequences are above those of `release`, a backup's.
+
+        The commands of a rebuilt fleet are later than all of the backup. With `is_own_fleet`, the core may have booted
+        from an image, whose commands the backup has replaced.
+        """
         state = self._replica.snapshot.state
         if release.sequence > state.release.sequence or release.head >= state.next_generation:
             self._required_number = max(self._required_number, epochs.find_highest_number([release]))
-            self._backup_sequence = max(self._backup_sequence, release.sequence)
+            self._backup_sequence = max(self._backup_sequence, 0 if is_own_fleet else release.sequence)
             raise RetryLaterError("the core needs a recovery quorum of hubs to continue above the backup's numbers")
 
     async def _check_state(self) -> None:

@@ -77,8 +77,13 @@ class InventoryService:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(repeat_step(self._context, self.archived_tips.mark_tips, "archive_failed"))
+            tasks.create_task(repeat_step(self._context, self._forget_lost_tips, "archive_failed"))
             for step in (self._adopt_newest_offer, self._adopt_archived_base, self._update_unread_hubs):
                 tasks.create_task(repeat_step(self._context, step, "generation_adoption_failed"))
+
+    async def _forget_lost_tips(self) -> None:
+        if self._leadership.can_commit():
+            await self.archived_tips.forget_lost_tips(self._replica.snapshot)
 
     async def _check_all_read(self) -> None:
         """A hub that is about to be removed may have the only copy of a generation that the core has yet to read."""

@@ -89,7 +89,7 @@ SKIP_LOST_NUMBERS = Method(
 """A core without generations moves to a random epoch, unless the directory and every tower show a new fleet."""
 READ_BACKUP_INDEX = Method("operator.backup.v1", Empty, BackupIndex, _OPERATOR)
 RESTORE_BACKUP = Method("operator.restore.v1", BackupIndex, RestoreProgress, _OPERATOR)
-READ_SIGNED_MANIFEST = Method("operator.archived_signed_manifest.v1", int, Signed, _OPERATOR)
+READ_SIGNED_MANIFEST = Method("operator.archived_signed_manifest.v1", int, Signed, (*_OPERATOR, Role.CORE))
 """Every site serves this from its own archive."""
 RESTORE_BRANCH = Method("operator.restore_branch.v1", ArchivedBranch, list[BlobRef], _OPERATOR)
 """Writes the branch to the leader's archive, or returns the blobs that the caller must upload first."""

@@ -159,6 +159,31 @@ async def test_only_copy_of_a_delta_of_a_destroyed_hub_returns(core, source):
     assert list_folding_generations(core, only_copy) == [2]
 
 
+@pytest.mark.parametrize(
+    "empty_ids",
+    [
+        ("east",),
+        ("west",),
+        pytest.param(
+            ("east", "west"),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record names such a fold"),
+        ),
+    ],
+)
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_fold_of_a_removed_hub_is_not_repeated_while_archives_are_unmounted(core, empty_ids):
+    await core.submit_batch(build_batch(only_copy := build_delta(1), hub_id="other"), machine_id="m3")
+    await fold_without_hub(core, delta := build_delta(0))
+    await core.wait_for_head(2)
+    await asyncio.sleep(10)
+    for site_id in empty_ids:
+        core.nodes[site_id].archive.is_mounted = False
+
+    await refold_without_other_hub(core, delta, has_archives=True)
+
+    assert list_folding_generations(core, delta) == list_folding_generations(core, only_copy) == [2]
+
+
 @pytest.mark.parametrize("later_fold_count", [0, 20])
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS, retained_generations=4)
 async def test_backup_does_not_return_a_fold_that_was_repeated_after_the_removal_of_its_only_hub(

@@ -28,6 +28,7 @@ from cellcascade.generation import commands
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.manifest import Manifest, Signed
 from cellcascade.generation.messages import BlobRequest
+from cellcascade.generation.recovery_messages import READ_SIGNED_MANIFEST
 from cellcascade.generation.signing import decode_signed
 from cellcascade.generation.transfer import BlobUnavailableError
 from cellcascade.link.identity.keyring import Keyring
@@ -40,6 +41,8 @@ from cellcascade.storage.disk import Disk
 ArchivedTip = tuple[int, str, BlobRef]
 """The generation, its fleet token and its ledger."""
 LIST_TIPS = Method("core.archived_tips.v1", int, list[ArchivedTip], (Role.CORE,))
+LIST_LAST_FOLDS = Method("core.archived_last_folds.v1", int, list[int], (Role.CORE,))
+"""Returns the folds in the site's archive, from a number on, that no other one extends."""
 MAX_TIPS_PER_CALL = 256
 
 
@@ -57,6 +60,7 @@ class ArchivedLedgers:
         self._checked_tips: object = None
         """The release's records of archived tips that `forget_lost_tips` has last found in the archives."""
         router.add_handler(LIST_TIPS, self._handle_listing)
+        router.add_handler(LIST_LAST_FOLDS, self._handle_last_folds)
 
     async def read_ledger(self, base: Snapshot) -> Ledger:
         """Return the union of both sites' ledgers. Raise RetryLaterError if one that the release records is missing.
@@ -100,14 +104,31 @@ class ArchivedLedgers:
                 problems[site_id] = f"{site_id}: {error}"
         return found, problems
 
-    async def list_unmarked_folds(self, base: Snapshot) -> list[Signed]:
-        """Return the last fold of each branch in this site's archive that has not left the core, newest first."""
-        if not (archive := self._context.archive):
-            return []
-        min_number = min(base.ledger.get_horizon(hub.id) for hub in self._context.fleet.hubs)
-        folds = await asyncio.to_thread(_read_last_folds, archive, min_number, lambda manifest: True)
+    async def list_unmarked_folds(self, base: Snapshot) -> list[tuple[Signed, str]]:
+        """Return the last fold of each archived branch that has not left the core, with its site; newest first.
+
+        The other site is skipped if it is down, because it may be destroyed.
+        """
+        context, call_method, timeout_s = self._context, self._transport.call_method, 2 * READ_TIMEOUT_S
+        min_number = min(base.ledger.get_horizon(hub.id) for hub in context.fleet.hubs)
         departed = {number for _, (number, _, _) in (await self.list_tips())[0]}
-        return [folds[number] for number in sorted(folds.keys() - departed, reverse=True)]
+        own_folds = await self._read_own_folds(min_number)
+        found = [(key, signed, context.node_id) for key, signed in own_folds.items() if key not in departed]
+        for site_id in set(context.fleet.site_ids) - {context.node_id}:
+            with contextlib.suppress(CallError):
+                numbers = await call_method(site_id, LIST_LAST_FOLDS, min_number, timeout_s)
+                for number in sorted(set(numbers) - departed - own_folds.keys()):
+                    with contextlib.suppress(RejectedError):  # Its manifest is damaged.
+                        signed = await call_method(site_id, READ_SIGNED_MANIFEST, number, timeout_s)
+                        found.append((number, signed, site_id))
+        return [(signed, site_id) for _, signed, site_id in sorted(found, key=lambda item: -item[0])]
+
+    async def _handle_last_folds(self, peer: Peer, min_number: int) -> list[int]:
+        return list(await self._read_own_folds(min_number))
+
+    async def _read_own_folds(self, min_number: int) -> dict[int, Signed]:
+        archive = self._context.archive
+        return await asyncio.to_thread(_read_last_folds, archive, min_number, lambda manifest: True) if archive else {}
 
     async def mark_tips(self) -> None:
         """Mark the tips that have left the core in this site's archive, whichever site has led at that time."""

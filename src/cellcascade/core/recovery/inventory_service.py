@@ -145,10 +145,10 @@ class InventoryService:
         self._context.log.emit_event("read_back_finished")
 
     async def _adopt_archived_folds(self, read_back: ReadBack) -> None:
-        """Read the final folds that only removed hubs and the archive have, before their deltas are folded again."""
+        """Read the final folds that only removed hubs and an archive have, before their deltas are folded again."""
         context, replica = self._context, self._replica
-        source = ArchiveSource(context, self._transport, context.node_id)
-        for signed in await self.archived_tips.list_unmarked_folds(replica.snapshot):
+        for signed, site_id in await self.archived_tips.list_unmarked_folds(replica.snapshot):
+            source = ArchiveSource(context, self._transport, site_id)
             with contextlib.suppress(InputError):  # It is damaged, or from another deployment.
                 manifest, released = verify_record(signed, Manifest, self._keyring), replica.snapshot.released
                 is_own_fleet = released and released.provenance.fleet_token == manifest.provenance.fleet_token

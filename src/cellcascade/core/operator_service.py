@@ -158,7 +158,7 @@ class OperatorService:
             target: int | StoredGeneration = number
             if number not in base.state.retained:
                 target = await load_archived_generation(self._context, self._keyring, base, number)
-            if not has_served(base.state, number):
+            if not has_served(base, number):
                 manifest, pair = (base.manifests[target], None) if isinstance(target, int) else target[:2]
                 command = Command(Operator(peer.node_id, peer.certificate_ids), stored=manifest)
                 await self._admission.admit_models(base, command, pair)

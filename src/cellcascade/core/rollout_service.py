@@ -69,6 +69,7 @@ class RolloutService:
         if request.is_held and not request.selector:
             raise InputError(f"generation {rollout.generation} is held already; name the towers of the next wave")
         if not (rollout.has_passed and base.state.release.canary == rollout.generation):
+            self._importer.check_resumed_import(base.state)
             if request.selector and request.request_id != self._waiting_id:  # Refuse a wrong selector at once.
                 await asyncio.to_thread(add_wave, rollout, request.selector, self._context.fleet)
             self._waiting_id = request.request_id

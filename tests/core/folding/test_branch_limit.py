@@ -59,8 +59,8 @@ async def test_round_that_needs_another_branch_is_held_until_the_limit_rises(cor
     assert await list_delta_states(core, 6) == ["folded"] * 5 + ["queued"]
     assert {2, 4, 6, 8, 10} <= set(core.get_snapshot().state.retained)
     assert "are held" in context.conditions["branch_limit"]
-    await core.client.roll_back(to=2)
     await core.client.set_validation_rows(None)
+    await core.client.roll_back(to=2)
     await core.submit_batch(build_batch(build_delta(6, lineage=12)))  # It extends a tip.
     await wait_until(lambda: build_delta(6).id in core.get_snapshot().ledger)
 
@@ -80,6 +80,7 @@ def test_oldest_branch_leaves_if_it_is_archived_or_may_expire(expected):
         assert await list_delta_states(core, 5) == [expected] * 2 + ["folded"] * 3
         assert "branch_limit" not in core.nodes[await core.get_leader_id()].context.conditions
         if expected == "archived":
+            await core.client.set_validation_rows(None)
             await core.client.roll_back(to=2)
             assert await list_delta_states(core, 1) == ["folded"]
 

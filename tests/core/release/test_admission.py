@@ -12,6 +12,7 @@ from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import Peer, RejectedError
 from cellcascade.model.format.rows import encode_rows
 from cellcascade.model.spec import LabelledRows
+from tests.core.folding.test_branch_limit import submit_rejected_rounds
 from tests.core.recovery.support import restore_disks
 from tests.core.release.scripted_fleet import Behavior, ScriptedFleet
 from tests.core.release.test_part_sources import mix_pair
@@ -180,3 +181,41 @@ async def test_import_before_the_first_report_has_a_hubs_stage(core, fault):
     await wait_until(lambda: core.get_snapshot().state.get_verdict(number) == "healthy")
     stages = [item["stage"] for item in core.list_events("generation_released") if item["generation"] == number]
     assert stages == ["hubs", "all"]
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), tower_count=6, regions=REGIONS)
+async def test_refused_repetition_ends_promote_and_is_tried_again_without_the_trusted_rows(core):
+    await core.client.publish_models(build_pair(1), plan=HELD_IN_WEST)
+    await set_failing_rows(core)
+    restore_disks(core, None)
+    await wait_until(lambda: core.get_snapshot().state.refused_imports)
+
+    with pytest.raises(RejectedError, match="has refused to start the trial of generation 2 again"):
+        await asyncio.wait_for(core.client.promote_import(), 30)
+    await core.client.set_validation_rows(None)
+
+    await wait_until(lambda: core.get_snapshot().state.interrupted_import is None)
+    assert core.get_snapshot().state.get_open_rollout().first_generation == 2
+
+
+@pytest.mark.parametrize("plan", [None, HELD_IN_WEST])
+@run_on_regions
+async def test_rollback_to_a_rejected_generation_is_immediate_only_if_all_towers_have_served_it(core, plan):
+    fleet = await start_fleet(core)
+    fleet.get_behavior = lambda tower_id, content: Behavior(error_share=0.5 * (content == 2))
+    await core.client.publish_models(build_pair(1), plan=plan)
+    await wait_until(lambda: core.get_snapshot().state.get_verdict(2) == "rejected")
+    await set_failing_rows(core)
+
+    if plan is None:
+        assert await core.client.roll_back(2) == 4
+    else:
+        with pytest.raises(RejectedError, match="generation 2 fails on the trusted rows"):
+            await core.client.roll_back(2)
+
+
+@run_on_core()
+async def test_rollback_to_a_round_that_failed_on_the_trusted_rows_is_refused(core):
+    await submit_rejected_rounds(core, 1)
+    with pytest.raises(RejectedError, match="generation 2 fails on the trusted rows"):
+        await core.client.roll_back(2)

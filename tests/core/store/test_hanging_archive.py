@@ -59,6 +59,7 @@ async def test_hanging_archive_is_reported_and_blocks_no_rollback(core, tmp_path
     node.archive = open_archive(tmp_path)
     node.restart()
     await submit_rejected_rounds(core, 5)
+    await core.client.set_validation_rows(None)
     hang.start()
 
     with pytest.raises(RejectedError, match="archive has not answered"):

@@ -58,7 +58,7 @@ class Admission:
             return
         if (
             stored.kind == "import"
-            and not has_served(base.state, stored.number)
+            and not has_served(base, stored.number)
             and stored.number != base.state.interrupted_import
         ):
             check_kept_parts(stored, base)
@@ -135,6 +135,8 @@ def has_skipped_validation(state: CoreState, stored: Manifest) -> bool:
     return stored.provenance.trusted_rows_hash is None and (words[:1] != ["publish"] or "--skip-validation" in words)
 
 
-def has_served(state: CoreState, number: int) -> bool:
-    """Return False if no tower has run generation `number`. A recovery may have replaced the verdict of a shadow."""
-    return state.get_verdict(number) != "withheld" and number != state.release.get_shadow()
+def has_served(base: Snapshot, number: int) -> bool:
+    """Return False if generation `number` was withheld or rejected before its release to all towers, or is a shadow."""
+    if (verdict := base.state.get_verdict(number)) == "rejected":
+        return any(item.replaces == number for item in base.manifests.values())
+    return verdict != "withheld" and number != base.state.release.get_shadow()  # A recovery replaces its verdict.

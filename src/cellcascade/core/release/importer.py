@@ -39,6 +39,7 @@ from cellcascade.core.validation.import_precision import validate_import_precisi
 from cellcascade.core.validation.model_checks import compute_import_row_limit, validate_import
 from cellcascade.core.validation.recent_rows import decode_state
 from cellcascade.errors import InputError
+from cellcascade.generation.commands import VALIDATION, get_command_sequence
 from cellcascade.generation.comparison import Comparison, TypeComparison
 from cellcascade.generation.manifest import EMPTY_LEDGER, Manifest
 from cellcascade.generation.model_store import load_model
@@ -159,6 +160,13 @@ class Importer:
             raise job.error
         generation = self._replica.snapshot.state.get_request_result(request.request_id)
         return PublishProgress(generation, action_changes=self._action_changes.get(request.request_id))
+
+    def check_resumed_import(self, state: CoreState) -> None:
+        if format_resumed_request_id(state) in self._refused_ids:
+            raise InputError(
+                f"the core has refused to start the trial of generation {state.interrupted_import} again, and `status` "
+                "has the reason; set or clear the trusted rows, or run `rollback`"
+            )
 
     def _awaits_resumed_import(self, state: CoreState, request: PublishRequest) -> bool:
         """Return whether the core is about to commit an interrupted import again, which `request` would cancel."""
@@ -403,7 +411,9 @@ class Importer:
 
 
 def format_resumed_request_id(state: CoreState) -> str:
-    return f"{RESUMED_REQUEST_PREFIX}{state.interrupted_import}-{state.min_generation}"
+    """A command on the trusted rows changes the ID, so that an import which they have refused is tried again."""
+    rows_sequence = get_command_sequence(state.release, VALIDATION)
+    return f"{RESUMED_REQUEST_PREFIX}{state.interrupted_import}-{state.min_generation}-{rows_sequence}"
 
 
 def _validate_pair(

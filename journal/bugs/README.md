@@ -16,8 +16,10 @@ Each note gives a bug's cause, and the cost of its fix.
 - [An avalanche rolled back a healthy import on towers that had no replay](avalanche-after-restart-rejects-import.md)
 - [An avalanche rolled back a healthy import on towers without earlier requests](avalanche-without-replay-rejects-import.md)
 - [The core waited for its third node, and then deleted that node's newer data](awaited-third-node-discarded.md)
+- [`backup` wrote nothing restorable while a site was down](backup-fails-with-a-site-down.md)
 - [`backup` wrote nothing while the core lacked its samples](backup-needs-lost-samples.md)
 - [`backup` wrote nothing while a running site lacked its manifest list or ledger](backup-needs-lost-state-blobs.md)
+- [`backup` exited with 0 without the branches that release 0.5.0 had archived](backup-omits-branches-of-0-5-0.md)
 - [`backup` omitted the archived branches](backup-omitted-archived-branches.md)
 - [A backup made a failed import healthy once its manifest was pruned](backup-revives-pruned-import.md)
 - [Behind an MTU black hole, a tower got no new session](black-hole-blocks-key-exchange.md)
@@ -47,10 +49,12 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A copied hub file cut off a tower that was moved while it was offline](copied-file-drops-moving-tower.md)
 - [`certificate_not_installed` stayed after the credentials were copied](copied-key-keeps-condition.md)
 - [The core evaluated imports and small rounds in its own process](core-evaluates-models-in-process.md)
+- [A rebuilt hub contradicted verdicts that the core recalled](core-recalls-lost-verdicts.md)
 - [Costs of 128 classes took eight times the reported CPU](costs-of-many-classes-overload-tower.md)
 - [The core repeated a crashed child's work in its own process](crashed-fold-repeated-in-core.md)
 - [A model that crashed during a call kept ending the other generations](crashing-call-ends-other-generations.md)
 - [With one link between core nodes down, a long recovery never ended](cut-link-restarts-recovery.md)
+- [A region's wrong clock lost an acknowledged delta](cutoff-trusts-regional-clocks.md)
 - [A dead machine's last report kept deleting a tower's activation record](dead-machine-keeps-reporting-a-move.md)
 - [A dead site delayed a rollback by more than 15 s](dead-site-delays-rollback.md)
 - [A tower logged a traceback after a clock step of 1,300 hours](deadline-overflow.md)
@@ -59,10 +63,13 @@ Each note gives a bug's cause, and the cost of its fix.
 - [Declared classes renamed a classifier's own classes](declared-classes-relabel.md)
 - [A declared kind applied softmax twice to the other model](declared-kind-squashes-probabilities.md)
 - [One short row closed a connection with a declared schema](declared-width-closes-connection.md)
+- [Learning removes the class weights of a deep tree (open)](deep-tree-loses-class-weights.md)
 - [A bad hub model that was published twice was rolled back to itself](deferred-rollback-restores-bad-import.md)
 - [`delta show` said `archived` for a branch that no archive held](deleted-branch-shown-as-archived.md)
+- [A delta became stale while its hub asked the core, and was admitted](delta-aged-during-lookup.md)
 - [A backlog of deltas filled a hub's disks, and the hub never recovered](delta-backlog-fills-hub.md)
 - [A delta was in two retained generations after a core loss](delta-in-two-generations.md)
+- [An import took a hub's reserve for folds, and frozen weights inflated it](delta-reserve-gaps.md)
 - [Copies and descendants of an unhealthy import were healthy](descendants-of-unhealthy-import-healthy.md)
 - [Replacing the core's disks one at a time dropped a queued import](disk-replacement-drops-queued-import.md)
 - [A download made escalations late on a slow uplink](download-fills-slow-uplink.md)
@@ -94,6 +101,8 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A flat row reached the wrong inputs](flat-row-wrong-inputs.md)
 - [Ordinary fleet changes stranded a tower](fleet-changes-strand-a-tower.md)
 - [float16 was not checked on the fleet's rows](float16-unchecked.md)
+- [A reload during an HTTP flood closed connections](flood-outlasts-the-drain.md)
+- [A final fold that only the other site's archive had was repeated](fold-in-the-other-archive-repeated.md)
 - [`rollback --to` released another deployment's archived models](foreign-archive-released.md)
 - [`backup` and `fleet migrate` deleted the operator's files](foreign-files-deleted.md)
 - [A forest failed on the rows on which all trees agree](forest-fails-on-unanimous-rows.md)
@@ -130,12 +139,15 @@ Each note gives a bug's cause, and the cost of its fix.
 - [An import of a hub model cost deltas and backups after a core loss](hub-model-import-loses-deltas.md)
 - [A push removed a hub with unfolded deltas](hub-removal-loses-deltas.md)
 - [A hub could not be removed after a tower had missed its move](hub-removal-refused-after-late-move.md)
+- [A `hub_trainer` could end the site, leak its workers, or lose every update](hub-trainer-exit-and-cleanup.md)
 - [A `hub_trainer` plug-in that blocked or exited stopped all learning](hub-trainer-stops-folds.md)
 - [A node whose disk hung did not apply a revocation](hung-disk-delays-revocation.md)
 - [An idle core did not notice the loss of its quorum](idle-core-misses-lost-quorum.md)
 - [Idle guests took the whole share of transfers (partly open)](idle-guests-starve-sync.md)
+- [A fleet that booted from images ignored the newer commands of its backup](image-overrides-newer-backup.md)
 - [A bad import was compared with itself](import-compared-with-itself.md)
 - [An import discarded the period's outcomes](import-discards-outcomes.md)
+- [An import during a training lost the period's outcomes](import-during-training-loses-outcomes.md)
 - [An import could wait without being in the queue](import-waits-outside-queue.md)
 - [`backup` succeeded without a lost generation](incomplete-backup-succeeds.md)
 - [After an upgrade from 0.2, a recovery dropped the only generations with some deltas](inexact-ledger-drops-deltas.md)
@@ -144,6 +156,8 @@ Each note gives a bug's cause, and the cost of its fix.
 - [An interrupted rotation left certificates that `revoke` did not know](interrupted-rotation-hides-certificates.md)
 - [A site that reached only the witness kept the lead](isolated-site-keeps-the-lead.md)
 - [After a jump of numbers, hubs took new deltas for old ones](jump-counts-as-delta-age.md)
+- [Keeping the outcome sample stalled decisions](kept-sample-stalls-decisions.md)
+- [A kept decision type was recalibrated for costs that had not changed](kept-type-recalibrated-for-old-costs.md)
 - [A brief memory shortage refused an import](killed-child-counts-as-crash.md)
 - [A large export failed because of a file in the working directory](large-export-fails.md)
 - [Writing a large hub model cost the leader its lease](large-fsync-ends-lease.md)
@@ -161,6 +175,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A tower with a round trip above 750 ms got no generation](long-round-trip-never-syncs.md)
 - [A rebooted tower with a long round trip stayed `not_ready` while the core or another hub was absent](long-round-trip-reboot-stays-not-ready.md)
 - [Tests whose limits had been loosened](loosened-escalation-tests.md)
+- [After the accepted loss of an archive, every `backup` failed](lost-archive-fails-every-backup.md)
 - [A generation that three core nodes had lost blocked `backup` and `rollback`](lost-generation-blocks-backup.md)
 - [A lost ledger blocked the import of its generation's export](lost-ledger-blocks-publish.md)
 - [A lost patch kept a branch out of the archive, and stopped learning](lost-patch-blocks-archive.md)
@@ -219,6 +234,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A push from an old deployment directory undid later changes](push-from-old-directory.md)
 - [A push gave up on a tower with a small budget](push-gives-up-on-slow-tower.md)
 - [A push with nothing to revert reported success for nodes that had refused it](push-hides-unconfirmed-nodes.md)
+- [A push revoked deleted towers unasked, and forced a move on a new watermark](push-revokes-and-forces-too-readily.md)
 - [A queued import blocked `publish --skip-canary`](queued-import-blocks-skip-canary.md)
 - [A failover dropped a queued import](queued-import-lost-in-failover.md)
 - [A waiting import undid the schema of the one before it](queued-publish-uses-old-schema.md)
@@ -242,9 +258,11 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A recovery released another model in place of a lost rollback target](recovery-replaces-lost-rollback-target.md)
 - [A generation with a refolded delta returned](refolded-generation-adopted.md)
 - [Status 503 came without an overload](refusals-without-overload.md)
+- [A refused repetition of a held import blocked `promote`, and a rejected round skipped the trusted rows](refused-repetition-blocks-promote.md)
 - [A backup or an old core disk made a refuted import suspect for good](refuted-suspicion-returns.md)
 - [A core that shrank to one site and grew again lost its pins and validation rows](regrown-core-discards-newer-state.md)
 - [`rehome-tower` moved nothing without the tower's credentials](rehome-without-credentials.md)
+- [A held import that failed its validation was committed again, without end](rejected-hold-returns.md)
 - [Rows that a model rejects delayed other clients](rejected-rows-delay-others.md)
 - [A hub suspended the released generation, and never the canary](released-generation-suspended.md)
 - [`remove-tower` deleted the next entry's comment](remove-tower-deletes-comments.md)
@@ -264,6 +282,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A restart during a recovery undid `exclude`](restart-forgets-exclusion.md)
 - [After a restart, a hub machine and the core first hashed every branch tip](restart-hashes-all-tips.md)
 - [A restart of the core skipped the hubs stage](restart-skips-hubs-stage.md)
+- [A restart under systemd gave wrong labels and lost connections](restart-under-systemd.md)
 - [Six clean restarts dropped a queued import](restarts-drop-queued-import.md)
 - [`restore` dropped the verdicts and scores of the backup](restore-drops-verdicts.md)
 - [A backup with many tensors could not be restored](restore-exceeds-call-size.md)
@@ -307,6 +326,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A second waiting import replaced a later `publish --skip-canary`](second-waiting-import-replaces-newer.md)
 - [Smaller faults in storing and serving settings](settings-store-leads.md)
 - [A shadow's download stopped learning, and learning restarted that download](shadow-download-and-learning.md)
+- [A sigmoid, a reshape or an ensemble hid a mask](sigmoid-hides-mask.md)
 - [The simulated operator never deleted an unreadable delta on a hub](simulated-operator-keeps-unreadable-delta.md)
 - [The simulation's checker raised KeyError for an archived branch](simulation-reads-archive-before-state.md)
 - [A tower that escalated downloaded at 4% of its link if its uplink delivered packets in bursts](slotted-uplink-slows-download.md)
@@ -334,10 +354,12 @@ Each note gives a bug's cause, and the cost of its fix.
 - [`status QUERY` showed a follower's view](status-query-reads-follower.md)
 - [An exception in a step left rows without a decision](step-exception-strands-rows.md)
 - [Towers that could not activate kept a weak import released](stuck-towers-outvote-failure.md)
+- [A surge still rejected an import after a restart, or one with a larger hub model](surge-after-restart-rejects-import.md)
 - [A surge, two outages or discarded labels rejected a healthy import](surge-rejects-import.md)
 - [A bad hub model was healthy while only one tower contradicted it](suspect-import-called-healthy.md)
 - [After an old core disk or a `restore`, a suspect import was healthy](suspicion-lost-with-old-disk.md)
 - [Swapped classes passed if a model answered no synthetic row](swapped-classes-of-a-rare-class-model.md)
+- [A harmful temperature passed the cost test by chance](temperature-passes-by-chance.md)
 - [A tree with many features never escalated](tied-confidences-never-escalate.md)
 - [`--detach` kept its output open, a query ended with its site, and a read-only disk prevented a start](tower-commands-and-read-only-start.md)
 - [A hub accepted a generation and a tower ID on a tower's word](tower-names-false-generation.md)
@@ -353,6 +375,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [Folds that left the tower model unchanged were taken for each other](unchanged-tower-model-merges-branches.md)
 - [An unconfirmed first `publish` kept the file `unpublished`](unconfirmed-publish-keeps-marker.md)
 - [The core committed a state that it could not decode](undecodable-state-committed.md)
+- [An improbable class counted as masked](underflow-counts-as-mask.md)
 - [`rollback` skipped the newest healthy generation after a rollback was undone](undone-rollback-skips-generation.md)
 - [One host's unfinished handshakes delayed all new sessions](unfinished-handshakes-delay-sessions.md)
 - [`exactly_once` violations of shortened lab runs](unfolded-deltas-of-short-lab-runs.md)
@@ -374,6 +397,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [The upgrade check counted confident rows as missed escalations](upgrade-check-counts-confident-rows.md)
 - [The upgrade check counted compact rows as changed answers](upgrade-check-counts-reduced-precision.md)
 - [The last step of an upgrade undid a push that was made during it](upgrade-push-undoes-settings.md)
+- [An upgrade removed checks from a rollout that 0.5.0 had begun](upgrade-unchecks-rollout.md)
 - [A void fold took its lineage's only weights with it](void-fold-loses-its-base.md)
 - [A waiting publish cancelled a confirmed import after a reboot](waiting-publish-cancels-import.md)
 - [A full tower that awaited its lower bound deleted the model that it had run](waiting-tower-deletes-own-model.md)

@@ -100,12 +100,14 @@ class Push:
         _check_kept_nodes(previous, deployment.fleet)
         if unknown_ids := sorted(set(self._discarded_hub_ids).difference(previous.hubs_by_id, core_fleet.hubs_by_id)):
             raise InputError(f"--discard-hub names {unknown_ids[0]!r}, which is not a hub of the running fleet")
-        await self._check_removed_hubs(previous)
+        leaving_ids = await self._check_removed_hubs(previous)
         self._check_deleted_towers(previous)
         await self._read_progress()
         self._forced_ids = self._list_forceable_ids(previous) if force else set()
-        await self._check_moves(previous)
+        await self._check_moves(previous, leaving_ids)
         await self._check_added_towers(previous)
+        if leaving_ids:  # After the checks, because it changes the core's set of hubs.
+            await self._confirm_removal(leaving_ids)
         deployment.revoke_removed_nodes(previous)
         unsent_records = deployment.list_issued()[state.sent_record_count :]
         deployment.adopt_revocations(core_fleet, {record.serial for record in unsent_records if record.is_renewal})
@@ -344,39 +346,45 @@ class Push:
                 "revoke their keys for good. Restore their entries, or confirm with `fleet remove-tower ID` or --force"
             )
 
-    async def _check_removed_hubs(self, previous: Fleet) -> None:
-        """Raise InputError if the push removes two machines of a hub that may hold acknowledged, unfolded deltas."""
+    async def _check_removed_hubs(self, previous: Fleet) -> set[str]:
+        """Raise InputError if the push removes two machines of a hub that may hold acknowledged, unfolded deltas.
+
+        Return the hubs that must leave the core's set of hubs before the push.
+        """
         fleet = self._deployment.fleet
         for hub in previous.hubs:
             kept = fleet.hubs_by_id[hub.id].machines if hub.id in fleet.hubs_by_id else ()
             if not (hub.id in self._discarded_hub_ids or _has_majority(hub, {machine.id for machine in kept})):
                 await self._check_removal(hub, previous)
         if not (removed_ids := previous.hubs_by_id.keys() - fleet.hubs_by_id.keys()):
-            return
+            return set()
         await self._read_progress()
         connected_ids = {hub.id for hub in previous.hubs if _has_majority(hub, self._progress)}
         has_quorum = partial(has_write_quorum, previous.hubs_by_id)
         loses_quorum = has_quorum(connected_ids) and not has_quorum(connected_ids - removed_ids)
-        if loses_quorum or removed_ids.difference(self._discarded_hub_ids):
-            await self._check_remaining_quorum(previous)
-
-    async def _check_remaining_quorum(self, previous: Fleet) -> None:
-        """The core cannot reach a removed hub, and leaves a set of hubs only with a write quorum of it."""
+        if not (loses_quorum or removed_ids.difference(self._discarded_hub_ids)):
+            return set()
         release = await self._read_current_release("no hub can be removed")
+        self._check_remaining_quorum(release, previous)
+        return removed_ids if release and release.hub_sets else set()
+
+    def _check_remaining_quorum(self, release: Release | None, previous: Fleet) -> None:
+        """The core cannot reach a removed hub, and leaves a set of hubs only with a write quorum of it."""
         for hub_ids in get_hub_sets(release, previous) if release else ():
             if not has_write_quorum(hub_ids, self._deployment.fleet.hubs_by_id):
                 raise InputError(
                     f"nothing was sent, because the core needs half of the hubs {format_list(hub_ids)} to confirm "
                     "commands and release folds. Remove fewer hubs in one push, or wait until new ones have joined"
                 )
-        if release and release.hub_sets:  # Until the set has changed, a removed hub could be a fold's only holder.
-            removed_ids = sorted(previous.hubs_by_id.keys() - self._deployment.fleet.hubs_by_id.keys())
-            try:
-                await CoreClient(self._deployment.fleet, self._transport).confirm_removal(removed_ids)
-            except CallError as error:
-                raise HubInUseError(
-                    f"nothing was sent, because half of the remaining hubs must first store every generation: {error}"
-                ) from error
+
+    async def _confirm_removal(self, hub_ids: Collection[str]) -> None:
+        """Until the set has changed, a removed hub could be a fold's only holder."""
+        try:
+            await CoreClient(self._deployment.fleet, self._transport).confirm_removal(sorted(hub_ids))
+        except CallError as error:
+            raise HubInUseError(
+                f"nothing was sent, because half of the remaining hubs must first store every generation: {error}"
+            ) from error
 
     async def _check_removal(self, hub: Hub, running: Fleet) -> None:
         consequence = f"hub {hub.id} cannot be removed"
@@ -439,7 +447,7 @@ class Push:
             or discarded_ids & {tower.hub, previous.standby_hub_ids.get(tower.id), *state.former_hubs.get(tower.id, ())}
         }
 
-    async def _check_moves(self, previous: Fleet) -> None:
+    async def _check_moves(self, previous: Fleet, leaving_ids: set[str]) -> None:
         """Raise InputError if no hub can record the move of a connected tower, or one that --force cannot make safe."""
         fleet = self._deployment.fleet
         recording_ids = {hub.id for hub in fleet.hubs if _has_majority(hub, self._progress)}
@@ -456,7 +464,7 @@ class Push:
         else:
             release = await self._read_current_release("no move can be recorded")
             hub_sets = get_hub_sets(release, previous) if release else ()
-            if all(has_write_quorum(hub_ids, recording_ids) for hub_ids in hub_sets):
+            if all(has_write_quorum(set(hub_ids) - leaving_ids, recording_ids) for hub_ids in hub_sets):
                 return
             tower_ids, cause = list(moves), "fewer than half of the hubs have two connected machines"
         raise InputError(

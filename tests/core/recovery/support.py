@@ -47,6 +47,15 @@ def disconnect_machines(core, machine_ids, core_ids=CORE_IDS):
         core.network.blocked_pairs.update(pair for key in core_ids for pair in ((machine_id, key), (key, machine_id)))
 
 
+def cut_links(core, links):
+    core.network.blocked_pairs.update(pair for link in links for pair in (link, link[::-1]))
+
+
+def move_raft_leader(core, core_id):
+    cluster = list(core.clusters.values())[-1]
+    cluster.leader = cluster.members[core_id]
+
+
 async def commit_unconfirmed(command):
     """Await an operator's `command` that the core commits, and that no quorum of hubs confirms."""
     with pytest.raises(UnconfirmedError, match="not yet stored by a quorum of hubs"):

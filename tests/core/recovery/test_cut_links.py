@@ -8,12 +8,23 @@ import pytest
 
 from cellcascade.core.recovery.hub_recovery import HubRecovery
 from cellcascade.lab.simulation.daemons import run_simulated_hub
-from cellcascade.link.rpc import CallError
-from tests.core.recovery.support import TWO_HUBS, copy_disks, restore_disks
+from cellcascade.link.rpc import CallError, Empty
+from cellcascade.telemetry.summary import GET_FLEET_SUMMARY
+from tests.core.recovery.support import (
+    OTHER_MACHINE_IDS,
+    TWO_HUBS,
+    copy_disks,
+    cut_links,
+    move_raft_leader,
+    restore_disks,
+)
 from tests.core.recovery.test_isolated_leader import report_to_hub
 from tests.core.support import CORE_IDS, MACHINE_IDS, SITE_IDS, build_fleet, build_pair
 from tests.core.virtual_core import run_on_core
 
+UNRELAYED_REPORTS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the follower relays no reports; journal/hub-outage-seen-by-leader.md"
+)
 RECOVERY_DURATION_S = 120
 CORE_LINKS = list(itertools.combinations(CORE_IDS, 2))
 PARTITIONS = [*itertools.combinations(CORE_LINKS, 1), *itertools.combinations(CORE_LINKS, 2)]
@@ -21,15 +32,6 @@ HUB_LINKS = [
     tuple((site_id, machine.id) for machine in hub.machines)
     for site_id, hub in itertools.product(SITE_IDS, build_fleet(hub_ids=TWO_HUBS).hubs)
 ]
-
-
-def cut_links(core, links):
-    core.network.blocked_pairs.update(pair for link in links for pair in (link, link[::-1]))
-
-
-def move_raft_leader(core, core_id):
-    cluster = list(core.clusters.values())[-1]
-    cluster.leader = cluster.members[core_id]
 
 
 async def pause_within(core, timeout_s):
@@ -106,3 +108,15 @@ async def test_recovery_reads_the_only_copy_through_the_follower(core):
 
     assert not core.triggers
     assert (await core.client.fetch_models()).hub.spec == build_pair(1).hub.spec
+
+
+@pytest.mark.parametrize("is_cut", [False, pytest.param(True, marks=UNRELAYED_REPORTS)])
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_hub_that_reaches_only_the_follower_is_not_an_outage(core, is_cut):
+    leader_id = await core.get_leader_id()
+    cut_links(core, itertools.product([leader_id], OTHER_MACHINE_IDS if is_cut else ()))
+    await asyncio.sleep(60)
+
+    summary = await core.client.call_leader(GET_FLEET_SUMMARY, Empty())
+
+    assert [hub.id for hub in summary.hubs if hub.is_unreachable] == []

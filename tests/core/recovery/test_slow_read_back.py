@@ -17,9 +17,10 @@ from cellcascade.generation.transfer import download_blob
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.link.rpc import UnreachableError
+from cellcascade.model.spec import ModelPair
 from cellcascade.storage.blob_ref import compute_blob_ref
 from cellcascade.storage.blob_store import BlobStore
-from tests.core.recovery.support import OTHER_MACHINE_IDS, TWO_HUBS, restore_disks
+from tests.core.recovery.support import OTHER_MACHINE_IDS, TWO_HUBS, disconnect_machines, restore_disks
 from tests.core.support import MACHINE_IDS, build_pair
 from tests.core.virtual_core import run_on_core, run_register
 
@@ -104,3 +105,24 @@ async def test_each_hub_is_read_at_its_own_budget(core, empty_ids, reader_id):
     await download_blob(BlobStore(VirtualDisk()), source, compute_blob_ref(data))
 
     assert 1 <= (loop.time() - start_s) * compute_read_rate(fleet, reader_id) / len(data) < 1.3
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
+async def test_hub_that_lacks_the_released_generation_supplies_its_hub_model(core, monkeypatch):
+    source_ids, read_chunk = defaultdict(set), HubSource.read_chunk
+
+    async def record_sources(source, request):
+        source_ids[request.sha256].update(source._peer_ids)
+        return await read_chunk(source, request)
+
+    await asyncio.sleep(5)
+    disconnect_machines(core, MACHINE_IDS, ["east"])
+    pair = ModelPair(build_pair(1).tower, build_pair().hub, build_pair(1).gates)
+    await core.client.publish_models(pair, True, True)
+    monkeypatch.setattr(HubSource, "read_chunk", record_sources)
+    restore_disks(core)
+    disconnect_machines(core, [])
+
+    await core.get_leader_id()
+
+    assert all(source_ids[tensor.blob.sha256] >= set(MACHINE_IDS) for tensor in pair.hub.spec.tensors)

@@ -128,8 +128,7 @@ class GenerationFetcher:
             if any(peer_answers.values()):
                 await blobs.fetch_blob(ref)
                 continue
-            likely_ids = interleave_hubs(self._context.fleet, self._holder_ids)[:MAX_CONCURRENT_HUBS]
-            if not any((answers := await self._probe_nodes(likely_ids, ref)).values()):
+            if not any((answers := await self._probe_nodes(self._list_likely_holders(), ref)).values()):
                 answers = await self._probe_nodes(self._machine_ids, ref)
             self._holder_ids = [machine_id for machine_id in answers if answers[machine_id]]
             if not self._holder_ids:
@@ -145,6 +144,12 @@ class GenerationFetcher:
             await download_blob(blobs.local, HubSource(self._context.fleet, self._transport, self._holder_ids), ref)
         self._fetched_refs.update(refs)
         return True
+
+    def _list_likely_holders(self) -> list[str]:
+        """Include the fastest hubs. One that lacks a generation can still hold its hub model, as part of another."""
+        fleet, connected_ids = self._context.fleet, set(self._machine_ids) - self._failed_ids
+        groups = (self._holder_ids, connected_ids) if self._holder_ids else ()
+        return sorted({key for ids in groups for key in interleave_hubs(fleet, ids)[:MAX_CONCURRENT_HUBS]})
 
     async def _probe_nodes(self, node_ids: Iterable[str], ref: BlobRef, needs_all: bool = True) -> dict[str, bool]:
         """Return, for each node that answers, whether it holds `ref`. A node that fails once is not asked again.

@@ -16,7 +16,13 @@ from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import RetryLaterError
 from cellcascade.model.spec import DeferralRule
 from cellcascade.telemetry import reporting
-from tests.core.recovery.support import commit_unconfirmed, disconnect_machines, restore_disks
+from tests.core.recovery.support import (
+    commit_unconfirmed,
+    cut_links,
+    disconnect_machines,
+    move_raft_leader,
+    restore_disks,
+)
 from tests.core.support import MACHINE_IDS, build_pair, wait_until
 from tests.core.virtual_core import run_on_core
 
@@ -77,6 +83,21 @@ async def test_no_site_commits_until_every_core_node_is_upgraded(core, monkeypat
 async def test_the_site_of_the_earlier_release_leads(core, monkeypatch, older_id):
     await downgrade_nodes(core, monkeypatch, older_id)
     assert await core.get_leader_id() == older_id
+
+
+@run_on_core()
+async def test_the_site_of_the_earlier_release_leads_without_a_link_to_the_raft_leader(core, monkeypatch):
+    def omit_forwarding(peer, method_name):
+        if peer.node_id == "west" and method_name.startswith("etcd.forward_"):
+            raise RetryLaterError(f"an earlier release does not call {method_name}")
+
+    await downgrade_nodes(core, monkeypatch, "west")
+    core.nodes["east"].router.check_caller = omit_forwarding
+    move_raft_leader(core, "witness")
+    cut_links(core, [("west", "witness")])
+    await asyncio.sleep(30)
+
+    assert await core.get_leader_id() == "west"
 
 
 @run_on_core()

@@ -5,7 +5,7 @@ member is started only once. After any restart, the node joins as a new member t
 nodes stop their members, and form a new cluster from their checkpoints.
 
 With one link down, the node between the other two forwards their statuses, so that all three choose the same cluster.
-It also becomes Raft's leader, because a member without a link to the leader has no quorum.
+Raft's leader also hands over to it, because a member without a link to the leader has no quorum.
 """
 
 import math
@@ -92,8 +92,8 @@ Statuses = Mapping[str, Stopped | Running]
 GET_MEMBER_STATUS = Method("etcd.status.v1", Empty, StatusResponse, (Role.CORE,))
 FORWARD_STATUS = Method("etcd.forward_status.v1", Empty, StatusResponse, (Role.CORE,))
 """Returns the status of the third node, which the caller cannot reach."""
-MOVE_LEADER = Method("etcd.move_leader.v1", Empty, Empty, (Role.CORE,))
-"""Make the caller's member Raft's leader."""
+FORWARD_PING = Method("etcd.forward_ping.v1", Empty, Empty, (Role.CORE,))
+"""Succeeds if the third node answers a ping."""
 REPLACE_MEMBER = Method("etcd.replace.v1", JoinRequest, Empty, (Role.CORE,))
 """Remove the caller's earlier member from the cluster, and add a new one."""
 PING_NODE = Method("etcd.ping.v1", Empty, Empty, (Role.CORE,))

@@ -7,12 +7,11 @@ from collections.abc import Callable
 
 from cellcascade.core.store.checkpoint import CheckpointFile
 from cellcascade.core.store.etcd.membership import (
+    FORWARD_PING,
     FORWARD_STATUS,
     GET_MEMBER_STATUS,
     MEMBER_COUNT,
-    MOVE_LEADER,
     PING_NODE,
-    QUORUM_SIZE,
     REPLACE_MEMBER,
     STALL_TIMEOUT_FACTOR,
     UNLISTED_NODE_ERROR,
@@ -32,7 +31,7 @@ from cellcascade.core.store.etcd.store import EtcdStore
 from cellcascade.core.store.interface import CorruptStoreError, StoreUnavailableError
 from cellcascade.core.store.replicated_blobs import list_peer_ids
 from cellcascade.core.store.state_codec import decode_epoch
-from cellcascade.link.rpc import CallError, Empty, Peer, RetryLaterError, Router, Transport
+from cellcascade.link.rpc import CallError, Empty, Peer, RetryLaterError, Router, Transport, UnreachableError
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.watermarked_file import Freshness
 
@@ -90,7 +89,7 @@ class EtcdSupervisor:
         """How many members in a row have exited before they had a quorum."""
         router.add_handler(GET_MEMBER_STATUS, self._get_status)
         router.add_handler(FORWARD_STATUS, self._forward_status)
-        router.add_handler(MOVE_LEADER, self._move_leader)
+        router.add_handler(FORWARD_PING, self._forward_ping)
         router.add_handler(REPLACE_MEMBER, self._replace_member)
         router.add_handler(PING_NODE, self._handle_ping)
 
@@ -107,7 +106,7 @@ class EtcdSupervisor:
         async with contextlib.aclosing(self.store), asyncio.TaskGroup() as tasks:
             for peer_id in self._peer_ids:
                 tasks.create_task(self._watch_peer(peer_id))
-                tasks.create_task(self._detect_refusal(peer_id))
+                tasks.create_task(self._ping_peer(peer_id))
             while True:
                 try:
                     reason = await self._run_member(await self._wait_for_cluster())
@@ -255,15 +254,24 @@ class EtcdSupervisor:
     def _get_third_id(self, peer_id: str) -> str:
         return next(key for key in self._peer_ids if key != peer_id)
 
-    async def _detect_refusal(self, peer_id: str) -> None:
+    async def _ping_peer(self, peer_id: str) -> None:
         """A node with a quorum polls no status, but the third node may have left it for another set of nodes."""
         while True:
             await asyncio.sleep(self._peer_timeout_s)
             if isinstance(self._status, Running) and self._status.has_quorum:
                 try:
                     await self._transport.call_method(peer_id, PING_NODE, Empty(), STATUS_TIMEOUT_S)
+                except UnreachableError:
+                    await self._move_leader(self._get_third_id(peer_id))
                 except CallError as error:
                     self._record_refusal(peer_id, error)
+
+    async def _move_leader(self, node_id: str) -> None:
+        """Make `node_id` Raft's leader if it reaches the third node. That node needs no call, so it may run 0.5.0."""
+        with contextlib.suppress(CallError):  # Also if this member is not the leader.
+            await self._transport.call_method(node_id, FORWARD_PING, Empty(), STATUS_TIMEOUT_S)
+            await self._member.move_leader(node_id)
+            self._context.log.emit_event("etcd_leader_moved", "warning", leader_id=node_id)
 
     def _record_refusal(self, peer_id: str, error: CallError) -> None:
         if str(error).endswith(UNLISTED_NODE_ERROR.format(self._context.node_id)) and peer_id not in self._refusing_ids:
@@ -277,18 +285,11 @@ class EtcdSupervisor:
         return StatusResponse(self._status)
 
     async def _forward_status(self, peer: Peer, request: Empty) -> StatusResponse:
-        """If the third node answers, only this node has both links. Its member must then be Raft's leader."""
         third_id = self._get_third_id(peer.node_id)
-        response = await self._transport.call_method(third_id, GET_MEMBER_STATUS, Empty(), STATUS_TIMEOUT_S)
-        if len(list_quorum_nodes({self._context.node_id: self._status, third_id: response.status})) == QUORUM_SIZE:
-            with contextlib.suppress(CallError):  # This member may lead already.
-                await self._transport.call_method(third_id, MOVE_LEADER, Empty(), STATUS_TIMEOUT_S)
-        return response
+        return await self._transport.call_method(third_id, GET_MEMBER_STATUS, request, STATUS_TIMEOUT_S)
 
-    async def _move_leader(self, peer: Peer, request: Empty) -> Empty:
-        await self._member.move_leader(peer.node_id)
-        self._context.log.emit_event("etcd_leader_moved", "warning", leader_id=peer.node_id)
-        return Empty()
+    async def _forward_ping(self, peer: Peer, request: Empty) -> Empty:
+        return await self._transport.call_method(self._get_third_id(peer.node_id), PING_NODE, request, STATUS_TIMEOUT_S)
 
     async def _replace_member(self, peer: Peer, request: JoinRequest) -> Empty:
         record = await self.store.checkpoint_state()

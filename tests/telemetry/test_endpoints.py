@@ -249,11 +249,12 @@ async def test_successor_binds_a_port_as_soon_as_its_predecessor_frees_it(monkey
     assert not events
 
 
-async def test_exported_connection_keeps_its_unsent_response():
+@pytest.mark.parametrize("pipelined_count", [0, 30])
+async def test_exported_connection_keeps_its_unsent_response_and_pipelined_requests(pipelined_count):
     port, body = find_free_port(), bytes(range(256)) * (64 << 10)
     context, has_responded = create_context(build_fleet(http_port=port), "tower-0-0"), asyncio.Event()
     predecessor = HttpEndpoints(context, [Route("POST", "/echo", lambda _: has_responded.set() or Response(body))])
-    successor = HttpEndpoints(context)
+    successor = HttpEndpoints(context, [Route("POST", "/echo", echo_body)])
 
     def adopt_connection(state, descriptor):
         (adopted := socket.socket(fileno=socket.dup(descriptor))).setblocking(False)
@@ -261,9 +262,10 @@ async def test_exported_connection_keeps_its_unsent_response():
 
     async with run_listener(predecessor, port):
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
-        writer.write(ECHO_REQUEST)
+        writer.write(pipelined_count * ECHO_REQUEST.replace(b"close", b"keep-alive") + ECHO_REQUEST)
         await has_responded.wait()
         await asyncio.wait_for(predecessor.release_connections(adopt_connection), 20)
     async with run_components(successor):
-        assert (await reader.read()).partition(b"\r\n\r\n")[2] == body
+        data = (await reader.read()).partition(b"\r\n\r\n")[2]
     writer.close()
+    assert re.split(rb"HTTP/1.1 200 .*?\r\n\r\n", data, flags=re.DOTALL) == [body, *[b"first"] * pipelined_count]

@@ -168,6 +168,7 @@ async def test_outcomes_wait_for_the_restored_window_while_their_connection_gets
     history.finish_restoring()
     with pytest.raises(InputError, match="1 have expired or are unknown"):
         await unknown
+    assert tower.context.metrics["expired_outcomes_total"] == 1
     assert [row[0] for row in list_outcomes(tower)] == [
         FEATURES[0].tolist(),
         (FEATURES[0] + 1).tolist(),

@@ -21,7 +21,6 @@ from cellcascade.protocol.client import (
     get_decision_dtype,
 )
 from tests.cascade import FEATURE_COUNT, compute_expected, create_pair, draw_features
-from tests.waiting import block_until
 
 FEATURES = draw_features(1)
 BODY = json.dumps({"inputs": [{"name": "features", "datatype": "FP32", "shape": [1, 8], "data": FEATURES[0].tolist()}]})
@@ -82,7 +81,8 @@ def test_successor_accepts_an_outcome_for_a_decision_of_its_predecessor(tower):
 
 
 def test_http_connections_continue_when_idle_incomplete_or_pipelined(tower):
-    predecessor = tower.start_serving(patch=LONG_DRAIN)
+    pause = f'signal_before("tower.daemon:Tower", "release_decisions", {signal.SIGSTOP})'
+    predecessor = tower.start_serving(patch=f"{LONG_DRAIN}; {pause}")
     idle, incomplete, unused = (tower.connect_socket(is_http=True) for _ in range(3))
     streams = {connection: tower.enter_context(connection.makefile("rb")) for connection in (idle, incomplete, unused)}
     for connection in (idle, incomplete):
@@ -91,9 +91,11 @@ def test_http_connections_continue_when_idle_incomplete_or_pipelined(tower):
 
     tower.start_process("--take-over")
 
-    block_until(lambda: tower.read_events("takeover_started"))
+    tower.wait_until_stopped(predecessor)
     idle.sendall(REQUEST)
     read_response(idle, streams[idle])
+    assert predecessor.poll() is None and len(tower.read_events("generation_activated")) == 1
+    predecessor.send_signal(signal.SIGCONT)
     assert predecessor.wait(50) == 0
     incomplete.sendall(REQUEST[-20:] + 30 * REQUEST + REQUEST[:10])
     incomplete.sendall(REQUEST[10:])
@@ -102,6 +104,14 @@ def test_http_connections_continue_when_idle_incomplete_or_pipelined(tower):
     unused.sendall(REQUEST.replace(b"Host:", b"Connection: close\r\nHost:"))
     read_response(unused, streams[unused])
     assert streams[unused].read() == b""
+
+
+def test_drain_timeout_ends_a_release_that_stalls(tower):
+    stall = 'resolve_name("cellcascade.telemetry.endpoints:HttpEndpoints").release_connections'
+    stall += " = lambda *_: asyncio.Event().wait()"
+    predecessor = tower.start_serving(patch=f"import asyncio; {LONG_DRAIN.replace('60', '0.1')}; {stall}")
+    tower.start_serving("--take-over")
+    assert predecessor.wait(60) == 0
 
 
 def test_clients_that_neither_send_nor_read_do_not_keep_the_predecessor(tower):

@@ -3,6 +3,9 @@
 import asyncio
 import time
 
+_MAX_RUN_S = 0.01
+"""Steps can lengthen the next pause, by the work that they queue. This ends that feedback."""
+
 
 class LoopShare:
     """With a fixed number of steps in each iteration, their total time would grow with the duration of an iteration."""
@@ -14,4 +17,5 @@ class LoopShare:
         """Call this between two steps. It yields once the steps have taken as long as the previous pause."""
         if (start_s := time.monotonic()) >= self._pause_s:
             await asyncio.sleep(0)
-            self._pause_s = 2 * time.monotonic() - start_s
+            now_s = time.monotonic()
+            self._pause_s = now_s + min(now_s - start_s, _MAX_RUN_S)

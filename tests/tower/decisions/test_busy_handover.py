@@ -14,7 +14,6 @@ from tests.telemetry import support
 from tests.waiting import wait_until
 
 CONNECTION_COUNT = 160
-MAX_ITERATION_COUNT = 8
 
 
 @pytest.fixture
@@ -24,10 +23,10 @@ async def stack():
 
 
 async def count_busy_iterations(coroutine):
-    """Run `coroutine` while other work takes 0.1 s in each iteration. Return their number, up to one over the limit."""
+    """Run `coroutine` while other work takes 10 ms in each iteration of the event loop, and return their number."""
     task, iteration_count = asyncio.create_task(coroutine), 0
-    while not task.done() and iteration_count <= MAX_ITERATION_COUNT:
-        time.sleep(0.1)
+    while not task.done():
+        time.sleep(0.01)
         await asyncio.sleep(0)
         iteration_count += 1
     await task
@@ -41,7 +40,7 @@ async def test_http_connections_are_released_in_few_iterations(stack):
         stack.enter_context(socket.create_connection(listener.getsockname()))
         endpoints.add_connection(listener.accept()[0])
     release = endpoints.release_connections(lambda state, descriptor: states.append(state))
-    assert await count_busy_iterations(release) <= MAX_ITERATION_COUNT
+    assert await count_busy_iterations(release) < CONNECTION_COUNT / 4
     assert len(states) == CONNECTION_COUNT
 
 
@@ -51,7 +50,7 @@ async def test_native_connections_are_released_in_few_iterations(tower, stack):
         stack.enter_context(socket.socket(socket.AF_UNIX)).connect(str(tower.socket_path))
     await wait_until(lambda: len(listener._connections) == CONNECTION_COUNT)
     release = listener.release_connections(lambda state, descriptor: states.append(state), lambda: True)
-    assert await count_busy_iterations(release) <= MAX_ITERATION_COUNT
+    assert await count_busy_iterations(release) < CONNECTION_COUNT / 4
     assert len(states) == CONNECTION_COUNT
 
 
@@ -64,4 +63,4 @@ async def test_connections_are_received_in_few_iterations(stack):
         for _ in range(CONNECTION_COUNT):
             os.close((await receiver.receive_message())[1])
 
-    assert await count_busy_iterations(receive_messages()) <= MAX_ITERATION_COUNT
+    assert await count_busy_iterations(receive_messages()) < CONNECTION_COUNT / 20

@@ -132,7 +132,8 @@ class Channel:
     async def _read_bytes(self, size_bytes: int) -> None:
         while len(self._data) < size_bytes:
             if next(self._read_indices) % _READS_PER_ITERATION == 0:
-                await self._share.pause_if_due()
+                # A large message also causes work after its last read.
+                await (asyncio.sleep(0) if size_bytes > _READ_BYTES else self._share.pause_if_due())
             try:
                 data, descriptors, _, _ = socket.recv_fds(self.socket, _READ_BYTES, 1)
             except (BlockingIOError, ConnectionResetError):  # The peer's last messages follow a reset.

@@ -27,6 +27,7 @@ from cellcascade.tower.handover.channel import (
     Status,
     Transfer,
 )
+from cellcascade.tower.handover.state_sender import StateSender
 
 PREPARATION_TIMEOUT_S = 80.0
 """From the successor's start until its takeover. It is below the 90 s that systemd allows a reload."""
@@ -81,7 +82,8 @@ class Predecessor:
         await asyncio.gather(*(tower.service.drain() for tower in self._towers.values()))
 
     async def _release_to_successor(self, channel: Channel) -> None:
-        senders = {key: partial(_send_state, channel, key) for key in self._towers}
+        sender = StateSender(channel)
+        senders = {key: partial(sender.send_state, key) for key in self._towers}
         await self._release_connections(senders, has_successor=True)
         await asyncio.gather(*(tower.service.drain() for tower in self._towers.values()))
         for key, tower in self._towers.items():
@@ -90,6 +92,8 @@ class Predecessor:
         lower_priority()
         move_to_cpu_of(channel.peer_pid)
         await asyncio.gather(*(tower.release_decisions(senders[key]) for key, tower in self._towers.items()))
+        await _wait_until(lambda: not channel.has_unsent_messages(), DRAIN_TIMEOUT_S)
+        sender.send_deferred_states()
         await _wait_until(lambda: not channel.has_unsent_messages(), DRAIN_TIMEOUT_S)
         channel.socket.detach()  # Only the exit closes it, which tells the successor that it owns the disk.
 

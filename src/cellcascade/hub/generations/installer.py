@@ -13,7 +13,7 @@ from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.model_fetch import ModelFetcher, list_download_inputs, list_plans
 from cellcascade.generation.model_store import has_model, list_model_blobs
 from cellcascade.generation.transfer import download_blob
-from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
+from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, cancel_tasks, consume_event
 from cellcascade.hub.generations.chunk_relay import ChunkRelay
 from cellcascade.hub.generations.retention import GenerationRetention
 from cellcascade.hub.generations.state import HubGenerationState
@@ -111,15 +111,16 @@ class GenerationInstaller:
                 if self._has_lost_blobs():
                     await self._load_stored_generations()
                 await self._free_disk_space()
-                async with self._retention.collection_lock:
-                    await self._collect_garbage()
+                if not self._retention.is_scanning():  # No installation may wait for the scan.
+                    async with self._retention.collection_lock:
+                        await self._collect_garbage()
             except SYNC_ERRORS as error:
                 self._failures.record_failure(error)
             read_errors = describe_read_errors(list(self._blobs.read_errors.values()), "blobs")
             self._context.set_condition("blobs_unreadable", read_errors)
             await self._install_missing_generations()
             await self._drop_failed_generations()
-            if not (self._release_changed.is_set() or self._has_lost_blobs()):
+            if not (self._release_changed.is_set() or self._has_lost_blobs() or self._retention.is_scanning()):
                 resident = self._state.select_resident_generations(settings.resident_generation_limit)
                 self._is_download_urgent = False
                 await self._download_scope.run_operation(self._retention.download_models(self._fetcher, resident))
@@ -131,19 +132,34 @@ class GenerationInstaller:
         Hashing a model can take many seconds, so a machine that serves nothing first loads the release's generations.
         """
         state, loss_count = self._state, self._blobs.lost_blob_count
-        stages: list[Iterable[int]] = [self._store.manifests]
         if state.release and not state.loaded:
-            stages.insert(0, list_release_generations(state.release))
-        for candidates in stages:
-            numbers = await self._find_intact_generations(candidates)
-            if (damaged_count := self._blobs.damaged_blob_count) > self._logged_damaged_count:
-                self._context.log.emit_event("damaged_blobs_deleted", "warning", total_count=damaged_count)
-                self._logged_damaged_count = damaged_count
-            self._scanned_loss_count = loss_count  # If the load fails, only the resident generations are retried.
-            await self._load_generations(numbers)
+            await self._load_intact_generations(list_release_generations(state.release), loss_count)
+            if state.release.released in state.loaded:
+                await self._hash_other_generations()
+        await self._load_intact_generations(self._store.manifests, loss_count)
 
-    async def _find_intact_generations(self, numbers: Iterable[int]) -> list[int]:
-        """Rank those of `numbers` whose hub model is intact, up to the resident limit, and set `state.available`."""
+    async def _load_intact_generations(self, candidates: Iterable[int], loss_count: int) -> None:
+        self._state.available, numbers = await self._find_intact_generations(candidates)
+        if (damaged_count := self._blobs.damaged_blob_count) > self._logged_damaged_count:
+            self._context.log.emit_event("damaged_blobs_deleted", "warning", total_count=damaged_count)
+            self._logged_damaged_count = damaged_count
+        self._scanned_loss_count = loss_count  # If the load fails, only the resident generations are retried.
+        await self._load_generations(self._state.rank_generations(numbers))
+
+    async def _hash_other_generations(self) -> None:
+        """Install new releases meanwhile, because towers wait for a machine that serves the current one."""
+        task = asyncio.create_task(self._find_intact_generations(self._store.manifests))
+        task.add_done_callback(lambda _: self._release_changed.set())
+        try:
+            while not task.done():
+                await consume_event(self._release_changed, self._context.fleet.distribution.poll_interval_s)
+                if not task.done():
+                    await self._install_missing_generations()
+        finally:
+            await cancel_tasks([task])
+
+    async def _find_intact_generations(self, numbers: Iterable[int]) -> tuple[set[int], list[int]]:
+        """Return those of `numbers` with an intact tower model, and the most urgent ones with an intact hub model."""
         manifests = [self._store.manifests[number] for number in self._state.rank_generations(numbers)]
         limit = self._context.fleet.distribution.resident_generation_limit
 
@@ -154,8 +170,7 @@ class GenerationInstaller:
                 list(itertools.islice(hub_numbers, limit)),
             )
 
-        self._state.available, intact_numbers = await asyncio.to_thread(find_intact_models)
-        return self._state.rank_generations(intact_numbers)
+        return await asyncio.to_thread(find_intact_models)
 
     async def _install_missing_generations(self) -> None:
         state, loss_count = self._state, self._blobs.lost_blob_count

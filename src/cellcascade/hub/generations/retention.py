@@ -182,6 +182,10 @@ class GenerationRetention:
             self._has_logged_completion = True
             self._context.log.emit_event("generations_stored")
 
+    def is_scanning(self) -> bool:
+        """Return whether the stored generations are being hashed, which holds `collection_lock` for a long time."""
+        return self.collection_lock.locked() and not self._is_scanned()
+
     def _is_scanned(self) -> bool:
         return self._scanned_inputs == self._get_scan_inputs()
 

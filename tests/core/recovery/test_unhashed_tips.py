@@ -54,6 +54,22 @@ def test_rebooted_site_hashes_only_the_served_generation_and_repairs_a_tip_later
     run_test()
 
 
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_archive_repairs_a_generation_that_no_hub_stores(core):
+    await publish_imports(core)
+    disk, manifest = core.nodes["east"].disk, core.get_snapshot().manifests[2]
+    refs = list_model_blobs(BlobStore(disk), manifest.hub.spec)[1:]
+    for node in core.nodes.values():
+        for ref in refs:
+            if node.disk.get_size(f"blobs/{ref.sha256}"):
+                node.disk.write_file(f"blobs/{ref.sha256}", b"x" * ref.size_bytes)
+
+    cut_power(core, ["east"], ("m2",))
+    await asyncio.sleep(60)
+
+    assert all(map(BlobStore(disk).has_blob, refs)) and 2 in core.get_snapshot().state.retained
+
+
 @pytest.mark.parametrize(
     "stopped_ids",
     [

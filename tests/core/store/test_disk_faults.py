@@ -74,7 +74,9 @@ async def test_pinned_generation_with_a_lost_blob_is_reported(core):
     node, spec_ref = core.nodes["east"], core.get_snapshot().head.hub.spec
     await core.client.set_pinned(1, True)
     await publish_pair(core, 1)
-    node.disk.delete_file(f"blobs/{spec_ref.sha256}")
+    await asyncio.sleep(5)
+    for disk in (node.disk, node.archive):
+        disk.delete_file(f"blobs/{spec_ref.sha256}")
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(Snapshot, "list_used_generations", lambda snapshot: [2])  # Otherwise the hubs are asked.
         node.restart()

@@ -152,16 +152,19 @@ class HubRecovery:
         return all([await self._is_complete(stale, number) for number in stale.list_used_generations()])
 
     async def _is_complete(self, stale: Snapshot, number: int, needs_copy: bool = False) -> bool:
-        """Hash what the core serves or may void. For another generation, the file sizes suffice.
+        """Hash what the core serves or may void. Of another generation, hash only the ledger, and compare sizes.
 
         `Maintenance` hashes those later, and starts another recovery if one that is in use cannot be repaired.
         With `needs_copy`, the fetcher must have seen the generation, because it replicates only those.
         """
         release, manifest, blobs = stale.state.release, stale.manifests[number], self._replica.blobs.local
         is_hashed = needs_copy or number in (release.head, *list_generations_in_force(release), *release.pending_folds)
-        if not is_hashed and await asyncio.to_thread(
-            lambda: all(map(blobs.may_have_blob, list_essential_blobs(blobs, manifest)))
-        ):
+
+        def may_be_complete() -> bool:
+            has_ledger = not manifest.exact_ledger or blobs.has_blob(manifest.exact_ledger)
+            return has_ledger and all(map(blobs.may_have_blob, list_essential_blobs(blobs, manifest)))
+
+        if not is_hashed and await asyncio.to_thread(may_be_complete):
             return True
         return await self._fetcher.fetch_generation(manifest, is_retained=True)
 

@@ -157,7 +157,10 @@ class Maintenance:
                 if not self._blobs.has_peers:  # The hubs' copy may replace an unreadable file.
                     await self._recover_models(snapshot)
                 raise RetryLaterError(f"cannot fetch {len(missing)} blobs of retained generations: {error}")
-        if missing:
+        restored_count = await asyncio.to_thread(self._blobs.restore_archived_blobs, missing) if missing else 0
+        if restored_count:
+            await self._repair_blobs(snapshot)  # A restored spec can name further missing tensors.
+        elif missing:
             self._context.log.emit_event("blobs_lost", "warning", blob_count=len(missing))
             await self._recover_models(snapshot)
 

@@ -226,6 +226,19 @@ class ReplicatedBlobs:
                 if not self.local.has_blob(ref):
                     self.local.write_blob(archive.map_blob(ref))
 
+    def restore_archived_blobs(self, refs: Iterable[BlobRef]) -> int:
+        """Copy those of `refs` that this site's archive has, and return their number. This blocks."""
+        restored_count = 0
+        if self._context.archive:
+            archive = BlobStore(self._context.archive, is_archive=True)
+            with contextlib.suppress(OSError):
+                for ref in refs:
+                    if archive.has_blob(ref):
+                        self.local.check_free_space([ref])
+                        self.local.write_blob(archive.map_blob(ref))
+                        restored_count += self.local.has_blob(ref)
+        return restored_count
+
     async def is_unavailable(self, ref: BlobRef) -> bool:
         """Return whether every other core node that is reachable lacks `ref`."""
         try:

@@ -2,19 +2,23 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
 from cellcascade.admin.deployment import create_deployment, open_deployment
 from cellcascade.admin.packages import build_packages
+from cellcascade.core import settings_service
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.identity.credentials import load_credentials
-from cellcascade.link.rpc import Router
+from cellcascade.link.rpc import Router, UnreachableError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
 from cellcascade.settings.messages import READ_SETTINGS
 from cellcascade.settings.store import SettingsStore
 from cellcascade.settings.sync import SettingsSync
+from tests.settings.settings_fleet import run_fleet
 from tests.settings.test_store import FLEET
 from tests.telemetry.support import run_components
 
@@ -59,3 +63,14 @@ def test_each_revocation_applies_while_a_write_hangs_and_is_stored_afterwards(tm
 
     VirtualLoop(0).run_coroutine(run_machine())
     assert create_store()[0].fleet.revoked_certificates == {"a", "b"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site offers a hub only the package that it has stored")
+async def test_sites_that_cannot_write_pass_a_revocation_to_the_hubs(tmp_path, monkeypatch):
+    async with run_fleet(tmp_path) as fleet:
+        monkeypatch.setattr(settings_service, "write_record", mock.Mock(side_effect=OSError("No space left")))
+        with pytest.raises(UnreachableError):
+            await fleet.push(lambda deployment: deployment.revoke_credentials("fixed"))
+        await asyncio.sleep(3)
+
+        assert fleet.contexts["east-a"].fleet.revoked_certificates

@@ -3,6 +3,7 @@
 import asyncio
 
 from cellcascade.core.folding import round_committer
+from cellcascade.core.store import replicated_blobs
 from tests.core.support import build_batch, build_delta, wait_until
 from tests.core.virtual_core import run_on_core
 
@@ -30,6 +31,23 @@ async def test_fold_outlasts_repeated_commands_and_undoes_none(core, monkeypatch
 
     assert core.list_folded_sequences() == [0]
     assert len(core.list_events("round_folded")) == 1
+
+
+@run_on_core()
+async def test_fold_outlasts_commands_that_are_faster_than_its_replication(core, monkeypatch):
+    async def upload_slowly(*arguments):
+        await asyncio.sleep(0.4)
+        await upload_blob(*arguments)
+
+    upload_blob = replicated_blobs.upload_blob
+    monkeypatch.setattr(replicated_blobs, "upload_blob", upload_slowly)
+    await core.submit_batch(build_batch(build_delta(0)))
+
+    for index in range(60):
+        await core.client.set_pinned(1, index % 2 == 0)
+        await asyncio.sleep(1.5)
+
+    assert core.list_folded_sequences() == [0]
 
 
 @run_on_core()

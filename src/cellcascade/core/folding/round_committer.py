@@ -155,6 +155,7 @@ class RoundCommitter:
         # A withheld parent has not been compared with what the towers serve.
         is_compared = is_served and not rejection and parent.content_hash != released.content_hash
         inputs = released.number, head.number, samples, trusted_rows, is_compared
+        is_retry = self._fold is not None
         if self._fold is None or self._fold.inputs != inputs:
             self._fold = None
             candidate = await asyncio.to_thread(
@@ -214,6 +215,6 @@ class RoundCommitter:
                 escalation_costs=candidate.escalation_costs,
             )
             base = base.replace_state(state)
-        manifest = await self._replica.commit_generation(base, successor)
+        manifest = await self._replica.commit_generation(base, successor, MAX_COMMIT_ATTEMPT_COUNT if is_retry else 0)
         if rejection:
             self._context.log.emit_event("round_rejected", "warning", generation=manifest.number, reason=rejection)

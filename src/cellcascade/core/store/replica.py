@@ -245,8 +245,11 @@ class Replica:
                 )
         await self._load_record(record)
 
-    async def commit_generation(self, base: Snapshot, successor: Successor) -> Manifest:
-        """Make `successor` durable in two locations, then commit and release it as the successor of `base`'s head."""
+    async def commit_generation(self, base: Snapshot, successor: Successor, pinned_version_count: int = 0) -> Manifest:
+        """Make `successor` durable in two locations, then commit and release it as the successor of `base`'s head.
+
+        Its blobs stay pinned through `pinned_version_count` other commits, so that a retry finds them replicated.
+        """
         state = base.state
         if state.promise.ballot and count_remaining_numbers(state.min_generation, state.next_generation) <= 0:
             raise RetryLaterError(f"epoch {state.min_generation} has used its numbers, and awaits a recovery quorum")
@@ -255,7 +258,7 @@ class Replica:
             base = base.replace_state(replace(base.state, release=release))
         manifest, snapshot, contents = await asyncio.to_thread(self._build_successor, base, successor)
         models, model_refs = (successor.pair.tower, successor.pair.hub), (manifest.tower, manifest.hub)
-        state = await self._replicate_blobs(snapshot, contents, models, model_refs)
+        state = await self._replicate_blobs(snapshot, contents, models, model_refs, pinned_version_count)
         self._log_generation("commit_started", manifest, base)
         await self.commit_state(snapshot, state)
         self._log_generation("generation_committed", manifest, base)
@@ -297,6 +300,7 @@ class Replica:
         contents: Sequence[bytes],
         models: Sequence[Model],
         model_refs: Sequence[ModelRef] = (),
+        pinned_version_count: int = 0,
     ) -> CoreState:
         """Store the arguments on two nodes, and return the state that names the manifests and ledger of `snapshot`."""
         listed = {*sorted(snapshot.manifests)[-RECENT_MANIFEST_COUNT:], *snapshot.state.retained}
@@ -311,15 +315,15 @@ class Replica:
             for content in contents:
                 self.blobs.local.write_blob(content)
 
-        proposal = Proposal(snapshot.record.version, frozenset(refs), tuple(model_refs))
+        proposal = Proposal(snapshot.record.version + pinned_version_count, frozenset(refs), tuple(model_refs))
         await self.blobs.pin_proposal(proposal)
         try:
             await asyncio.to_thread(write_blobs)
             await self.blobs.replicate_proposal(proposal)
         except RetryLaterError:
-            if (await self.read_snapshot()).record.version == proposal.base_version:
+            if (await self.read_snapshot()).record.version == snapshot.record.version:
                 raise
-            raise ConflictError(f"another commit ended the pins of version {proposal.base_version}") from None
+            raise ConflictError(f"another commit ended the pins of version {snapshot.record.version}") from None
         return replace(snapshot.state, manifests=refs[0], ledger=refs[1])
 
     def _build_successor(self, base: Snapshot, successor: Successor) -> tuple[Manifest, Snapshot, list[bytes]]:

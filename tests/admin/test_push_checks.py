@@ -323,6 +323,17 @@ async def test_a_restored_fleet_file_with_the_same_members_undoes_a_setting_but_
     assert core.get_fleet().links == FLEET.links and len(core.get_fleet().revoked_certificates) == 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier file of the same name counts as an undo")
+async def test_earlier_fleet_file_does_not_undo_a_confirmed_setting_in_an_unrelated_push(core):
+    text = (path := core.directory / "fleet.toml").read_text()
+    path.write_text(f"{text}\n[links]\ntower_budget_mbps = 3.0\n")
+    await core.push()
+    path.write_text(text)
+    with contextlib.suppress(InputError):  # A refusal also keeps the setting.
+        await core.push(lambda deployment: deployment.revoke_credentials("tower-1"))
+    assert core.get_fleet().links.tower_budget_mbps == 3.0
+
+
 async def test_fleet_file_does_not_undo_the_push_of_another_file_in_its_directory(core):
     copy_path = core.directory / "copy.toml"
     copy_path.write_text(f"{(core.directory / 'fleet.toml').read_text()}\n[links]\ntower_budget_mbps = 3.0\n")

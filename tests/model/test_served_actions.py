@@ -165,6 +165,13 @@ def test_masked_class_is_never_the_action(tmp_path, form):
             2,
             "all = Sigmoid(score) p = Where(is_available, all, zero) q = Sub(unit, p) handoff = Concat<axis = 1>(q, p)",
         ),
+        pytest.param(
+            2,
+            """logit = Where(is_available, score, lowest) p = Sigmoid(logit) q = Sub(unit, p)
+            handoff = Concat<axis = 1>(q, p)""",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sigmoid-hides-mask.md"),
+            id="masked logit in two columns",
+        ),
     ],
 )
 def test_mask_of_a_binary_model_prevents_a_fallback_model(tmp_path, column_count, output):

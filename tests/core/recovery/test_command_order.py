@@ -124,6 +124,35 @@ async def test_backup_overrides_only_the_older_commands_of_a_fleet_that_boots_fr
     assert is_released(core, 1) and core.get_snapshot().state.paused != has_later_command
 
 
+IMAGE_WITHOUT_GENERATION = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an image without a generation counts as a rebuilt fleet"
+)
+
+
+@pytest.mark.parametrize("has_image_generation", [True, pytest.param(False, marks=IMAGE_WITHOUT_GENERATION)])
+@run_on_core(run_simulated_hub, is_published=False, core_ids=("east",))
+async def test_pause_of_a_backup_overrides_the_older_command_of_an_image(core, has_image_generation):
+    if has_image_generation:
+        await core.client.publish_models(build_pair())
+    await core.client.set_paused(False)
+    await asyncio.sleep(10)
+    nodes = [core.nodes[key] for key in ("east", *MACHINE_IDS)]
+    images = [(disk, dict(disk.files)) for node in nodes for disk in (node.disk, node.watermark, node.volatile)]
+    await core.client.publish_models(build_pair(1), True, True)
+    await core.client.set_paused(True)
+    await write_backup(core.client, backup := VirtualDisk())
+    for node in nodes:
+        node.lose_power()
+    for disk, files in images:
+        disk.restore_files(files)
+    for node in nodes:
+        node.restart()
+
+    await restore_backup(core.client, backup)
+
+    assert core.get_snapshot().state.paused
+
+
 @pytest.mark.parametrize("is_ended", [False, True])
 @run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=TWO_HUBS)
 async def test_shadow_run_and_the_rollback_of_an_excluded_hub_both_apply(core, is_ended):

@@ -140,6 +140,21 @@ async def test_source_with_the_only_copy_of_a_delta_duplicates_no_other(core, so
     assert await count_folds(core, delta, build_pair(), number) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the towers must serve the newest rollback's target")
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_restored_rollback_to_a_fold_that_was_repeated_duplicates_no_delta(core):
+    await fold_without_hub(core, delta := build_delta(0))
+    await core.wait_for_head(2)
+    await core.client.roll_back(1)
+    await core.client.roll_back(2)
+    await write_backup(core.client, backup := VirtualDisk())
+    await refold_without_other_hub(core, delta)
+
+    await restore_backup(core.client, backup)
+
+    check_single_fold(core, delta)
+
+
 @pytest.mark.parametrize(
     "source",
     ["archive", pytest.param("backup", marks=pytest.mark.xfail(strict=True, reason="a fold cannot be split"))],

@@ -63,3 +63,47 @@ def test_restored_tower_serves_no_older_generation_than_it_did_at_its_new_hub(is
         assert cluster.active.get("tower-0") != 1
 
     run_on_cluster(check_restore)
+
+
+IMAGE_WITHOUT_WATERMARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the image reads no watermark, and its hub has no record of the move"
+)
+
+
+@pytest.mark.parametrize("has_image_watermark", [True, pytest.param(False, marks=IMAGE_WITHOUT_WATERMARK)])
+def test_restored_tower_serves_no_older_generation_than_it_did_after_a_forced_move(has_image_watermark):
+    """The three machines act as the new hub, and then as the former one, which has not recorded the move."""
+
+    async def check_restore(cluster):
+        await asyncio.sleep(5)
+        node_ids, towers = (*MACHINE_IDS, "tower-0"), cluster.network.fleet.towers
+        cluster.nodes["tower-1"].power_off()
+        tower = cluster.nodes["tower-0"]
+        tower.has_persistent_watermark = has_image_watermark
+        cluster.restart_node("tower-0", keep_watermark=False)
+        await asyncio.sleep(30)
+        tower_files = dict(tower.disk.files)
+        images = {
+            key: (dict(cluster.nodes[key].disk.files), dict(cluster.nodes[key].watermark.files)) for key in MACHINE_IDS
+        }
+        cluster.update_towers(node_ids, (Tower(id="tower-0", hub="hub", rehome_count=1), *towers[1:]))
+        tower.has_persistent_watermark = True  # A pushed watermark_directory applies only from the next start.
+        cluster.restart_node("tower-0", keep_watermark=has_image_watermark)
+        await cluster.wait_for_towers(1, 60, ["tower-0"])
+        await cluster.advance_generations(1, ["tower-0"])
+        cluster.partition_nodes(["core"])
+        for node_id in node_ids:
+            cluster.nodes[node_id].lose_power()
+        cluster.network.log_sink = lambda event: None  # Its check of the activations would end the tower.
+        cluster.update_towers(node_ids, towers)
+        for node_id, (files, watermark_files) in images.items():
+            cluster.nodes[node_id].watermark.restore_files(watermark_files)
+            cluster.restart_node(node_id, files)
+        tower.has_persistent_watermark = has_image_watermark
+
+        cluster.restart_node("tower-0", tower_files, keep_watermark=has_image_watermark)
+
+        await asyncio.sleep(60)
+        assert cluster.active.get("tower-0") != 1
+
+    run_on_cluster(check_restore)

@@ -7,6 +7,18 @@ assumption would pass. A model that had written neither the product nor the lab 
 The client protocols and the deployment came from the docs. The stored layouts, the log events, and the arithmetic of the gate,
 the compact rows and the fold had to be read from the source.
 
+## The checks of 0.6.0
+
+Before the fixes, three models tested 0.5.0 on real daemons, and found 16 new bugs: two wrong answers, one security hole, and no lost data. One of them checked a record of
+554,935 decisions, 1,254 acknowledged deltas, 618 commands and 242 faults with its own checker, which reported all 30 planted violations and no real one.
+Every find came from reading the code behind a promise, or from a directed run.
+
+Each group of fixes then went to a model that had not written it. These eight found 42 further bugs, about half of them caused by the fixes, and each fixed its own finds or added an expected failure.
+Those second fixes have had no independent test, and the record has not been checked on the fixed code. [The notes on bugs](bugs/README.md) have each case.
+
+`bench tower` over HTTP used 0.307, 0.389 and 0.351 cores, against 0.260, 0.347 and 0.302 with 0.5.0, alternately on a loaded host with up to 1% steal time.
+The native loads did not differ. The cause is not profiled; the generators that now slice the decoding of a request are the first suspect.
+
 ## The checks of 0.5.0
 
 These use the [random driver](random-audit.md), on one machine whose load average was 60 to 90 on 32 CPUs. Latencies were therefore not checked.

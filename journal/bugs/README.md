@@ -55,6 +55,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A model that crashed during a call kept ending the other generations](crashing-call-ends-other-generations.md)
 - [With one link between core nodes down, a long recovery never ended](cut-link-restarts-recovery.md)
 - [A region's wrong clock lost an acknowledged delta](cutoff-trusts-regional-clocks.md)
+- [Damaged generations stayed retained, and `backup` failed](damaged-generation-fails-backup.md)
 - [A dead machine's last report kept deleting a tower's activation record](dead-machine-keeps-reporting-a-move.md)
 - [A dead site delayed a rollback by more than 15 s](dead-site-delays-rollback.md)
 - [A tower logged a traceback after a clock step of 1,300 hours](deadline-overflow.md)
@@ -211,6 +212,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [After an old core disk, a rejection restored an old baseline](old-disk-restores-stale-baseline.md)
 - [An old core disk brought back the samples that a rollback had discarded](old-disk-revives-samples.md)
 - [A site of 0.3.0 exits when an upgraded site commits](old-site-exits-during-upgrade.md)
+- [During an upgrade, one link down stopped all commits](old-site-without-link-to-raft-leader.md)
 - [A recovery made a generation of release 0.2 a tip, and learning stopped](old-tip-stops-learning.md)
 - [An older command undid a later, confirmed one](older-command-undid-a-later-one.md)
 - [One decision type's model failed the other's requests and dropped its outcomes](one-head-fails-the-other.md)
@@ -242,6 +244,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [Random loss lowered the MTU of a fast link](random-loss-lowers-mtu.md)
 - [A recovery continued below the random skip of an earlier one](random-skip-above-later-recovery.md)
 - [A retry discarded what the core had read from the hubs](read-back-discards-download.md)
+- [A read-back skipped a faster hub that had the weights](read-back-skips-faster-hub.md)
 - [A read error deleted intact blobs](read-error-deletes-blobs.md)
 - [A read error during a recovery deleted a pinned generation](read-error-in-recovery-deletes-pin.md)
 - [Eight seconds of failed reads lost acknowledged deltas](read-error-loses-delta.md)
@@ -258,6 +261,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A recovery released another model in place of a lost rollback target](recovery-replaces-lost-rollback-target.md)
 - [A generation with a refolded delta returned](refolded-generation-adopted.md)
 - [Status 503 came without an overload](refusals-without-overload.md)
+- [A refused push had already taken a hub out of the quorum](refused-push-shrinks-hub-set.md)
 - [A refused repetition of a held import blocked `promote`, and a rejected round skipped the trusted rows](refused-repetition-blocks-promote.md)
 - [A backup or an old core disk made a refuted import suspect for good](refuted-suspicion-returns.md)
 - [A core that shrank to one site and grew again lost its pins and validation rows](regrown-core-discards-newer-state.md)
@@ -283,6 +287,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [After a restart, a hub machine and the core first hashed every branch tip](restart-hashes-all-tips.md)
 - [A restart of the core skipped the hubs stage](restart-skips-hubs-stage.md)
 - [A restart under systemd gave wrong labels and lost connections](restart-under-systemd.md)
+- [A restarted hub machine delayed a rollback by 30 s](restarted-machine-delays-rollback.md)
 - [Six clean restarts dropped a queued import](restarts-drop-queued-import.md)
 - [`restore` dropped the verdicts and scores of the backup](restore-drops-verdicts.md)
 - [A backup with many tensors could not be restored](restore-exceeds-call-size.md)
@@ -348,6 +353,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [An old refusal kept two core nodes from forming a cluster](stale-refusal-blocks-core.md)
 - [After a hub stall, a download made an idle tower's next row late](stalled-download-delays-first-row.md)
 - [A tower whose data disk hung did not roll back](stalled-tower-disk-blocks-rollback.md)
+- [Stalled uploads delayed other clients' outcomes in a reload](stalled-uploads-delay-a-handover.md)
 - [Bugs where a tower's two hubs meet](standby-role-changes.md)
 - [The state outgrew etcd's request limit](state-exceeds-etcd-limit.md)
 - [`status` on a saturated core, and a full round](status-on-a-saturated-core.md)

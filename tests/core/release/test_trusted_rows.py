@@ -120,8 +120,9 @@ async def test_rows_of_a_pinned_generation_follow_later_names_after_a_core_loss(
     assert record.verdict != "rejected" and (rows.features == ROWS.features[:, ::-1]).all()
 
 
+@pytest.mark.parametrize("has_archive", [False, True])
 @run_on_core(run_simulated_hub, core_ids=("east",), generation_period_s=4, retained_generations=2, retained_branches=8)
-async def test_round_is_rejected_if_the_backup_precedes_the_lost_names(core):
+async def test_round_is_rejected_if_the_backup_precedes_the_lost_names_and_no_archive_has_them(core, has_archive):
     await core.client.set_validation_rows(encode_rows(ROWS, build_pair().schema))
     await core.client.set_pinned(1, True)
     await write_backup(core.client, backup := VirtualDisk())
@@ -130,12 +131,17 @@ async def test_round_is_rejected_if_the_backup_precedes_the_lost_names(core):
     for _ in range(16):
         lineage = await force_import(core, pair)
         await asyncio.sleep(2)
+    if not has_archive:
+        core.nodes["east"].context.archive.restore_files({})
     await lose_core_disks(core)
     await restore_backup(core.client, backup)
 
     record, rows = await fold_round(core, lineage)
 
-    assert rows is None and record.verdict == "rejected" and "clear or replace them" in record.reason
+    if has_archive:
+        assert record.verdict != "rejected" and (rows.features == ROWS.features[:, ::-1]).all()
+    else:
+        assert rows is None and record.verdict == "rejected" and "clear or replace them" in record.reason
 
 
 @run_on_core(run_simulated_hub, core_ids=("east",), generation_period_s=4)

@@ -127,3 +127,9 @@ The unfolded deltas are probably those of the lineages that the rollback and the
 
 Only 93.7% of the escalations were on time, and 98.3% at the lost hub. Every tower host had over 3% steal time, and two thirds of the misses were link delay. Each process and relay
 also served 2.5 times as many towers. So this run says nothing about the main figure, in either direction.
+
+## With release 0.6
+
+The question for many machines: do 9,000 real towers that lose a hub and the leading site get every acknowledged delta folded exactly once, and a rollback in time? No run has shown it,
+and simulated hubs predict too little of the core's load. `fleet_9000_incidents_light` is the smallest run that answers it: 83 machines, at a tenth of the request rate. It runs once
+before the changes for speed and once after them.

@@ -6,7 +6,7 @@ Found by a model testing the operator's commands. The documented upgrade pushes 
 **Cause.** A file with a lower `settings_version` counted as a deliberate return to earlier settings whenever the same `authority/` had made the last push.
 
 **Fix.** The directory records which file it pushed last. An older command deletes that record. Only that file may be replaced by an earlier one, and the push then says
-what it has undone. Any other is refused, and the message names `fleet pull`.
+what it has undone. Any other is refused, and the message names `fleet pull`. It now also [needs `--restore`](earlier-fleet-file-undoes-settings.md).
 
 **Cost.** After an upgrade, the first push cannot be that of an earlier file.
 

@@ -36,6 +36,10 @@ def read_serial(directory, holder_id):
     return format_serial(read_certificate(directory / "credentials" / holder_id))
 
 
+async def push_restored_file(push, force):
+    return await push.push_settings(force, is_restore=True)
+
+
 async def rotate_key(core, kind):
     await core.push(lambda deployment: deployment.add_key(kind))
     await core.push(operation=Push.retire_keys)
@@ -245,7 +249,7 @@ async def test_each_placement_of_a_tower_has_a_higher_count(tmp_path):
 
     async def push_file(**settings):
         (tmp_path / "fleet.toml").write_text(original_text)
-        await core.push(lambda deployment: deployment.change_towers({tower_id: settings}))
+        await core.push(lambda deployment: deployment.change_towers({tower_id: settings}), operation=push_restored_file)
         counts.append(core.get_fleet().towers_by_id[tower_id].rehome_count)
         assert load_fleet(tmp_path / "fleet.toml") == core.get_fleet()
 
@@ -313,25 +317,46 @@ def test_a_push_is_refused_with_a_certificate_that_it_revokes(core):
             run_push(deployment, None, as_json=True)
 
 
-async def test_a_restored_fleet_file_with_the_same_members_undoes_a_setting_but_no_revocation(core):
+async def test_a_restored_fleet_file_undoes_a_setting_on_request_but_no_revocation(core):
     text = (path := core.directory / "fleet.toml").read_text()
     path.write_text(f"{text}\n[links]\ntower_budget_mbps = 3.0\n")
     await core.push(lambda deployment: deployment.revoke_credentials("tower-1"))
     path.write_text(text)
-    result = await core.push()
+    result = await core.push(operation=push_restored_file)
     assert (result.version, result.restored_version) == (2, 0)
     assert core.get_fleet().links == FLEET.links and len(core.get_fleet().revoked_certificates) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier file of the same name counts as an undo")
-async def test_earlier_fleet_file_does_not_undo_a_confirmed_setting_in_an_unrelated_push(core):
-    text = (path := core.directory / "fleet.toml").read_text()
-    path.write_text(f"{text}\n[links]\ntower_budget_mbps = 3.0\n")
+@pytest.mark.parametrize("is_core_restored", [False, True])
+@pytest.mark.parametrize("is_forced", [False, True])
+async def test_earlier_fleet_file_does_not_undo_a_confirmed_setting_in_an_unrelated_push(
+    core, is_core_restored, is_forced
+):
     await core.push()
+    text, old_packages = (path := core.directory / "fleet.toml").read_text(), dict(core.packages)
+    path.write_text(f"{text}\n[links]\ntower_budget_mbps = 3.0\n")
+    await core.push(lambda deployment: deployment.change_towers({"tower-2": {"labels": {"region": "west"}}}))
     path.write_text(text)
-    with contextlib.suppress(InputError):  # A refusal also keeps the setting.
-        await core.push(lambda deployment: deployment.revoke_credentials("tower-1"))
-    assert core.get_fleet().links.tower_budget_mbps == 3.0
+    if is_core_restored:
+        core.packages = old_packages
+    expected_packages = dict(core.packages)
+
+    for _ in range(2):
+        with pytest.raises(InputError, match=r"version 2 in links.tower_budget_mbps, towers.tower-2.labels.region\. "):
+            await core.push(
+                lambda deployment: deployment.revoke_credentials("tower-1"),
+                operation=lambda push, _: push.push_settings(is_forced),
+            )
+
+    assert core.packages == expected_packages
+
+
+async def test_earlier_fleet_file_with_the_running_settings_is_pushed(core):
+    text = (path := core.directory / "fleet.toml").read_text()
+    await core.push(lambda deployment: deployment.revoke_credentials("tower-1"))
+    path.write_text(text)
+    result = await core.push()
+    assert (result.version, result.restored_version, len(core.get_fleet().revoked_certificates)) == (2, None, 2)
 
 
 async def test_fleet_file_does_not_undo_the_push_of_another_file_in_its_directory(core):

@@ -16,7 +16,14 @@ from cellcascade.admin.core_client import CoreClient
 from cellcascade.admin.deployment import Deployment
 from cellcascade.admin.packages import build_packages, estimate_fetch_s
 from cellcascade.admin.pull import read_pushed_certificates, verify_core_package
-from cellcascade.admin.push_state import STATE_FILE, OpenPush, PushState, check_directory, list_moves
+from cellcascade.admin.push_state import (
+    STATE_FILE,
+    OpenPush,
+    PushState,
+    check_directory,
+    list_changed_settings,
+    list_moves,
+)
 from cellcascade.admin.tower_changes import plan_hub_move
 from cellcascade.config.fleet import Fleet, Hub, Role
 from cellcascade.errors import InputError
@@ -89,14 +96,18 @@ class Push:
         self._cutoff = KeyCutoff(None, 0.0)
         self._standby_trial_ids: set[str] = set()
 
-    async def push_settings(self, force: bool = False) -> PushResult:
-        """Send the fleet file, then each further step of a move or a key rotation that all nodes are ready for."""
+    async def push_settings(self, force: bool = False, is_restore: bool = False) -> PushResult:
+        """Send the fleet file, then each further step of a move or a key rotation that all nodes are ready for.
+
+        With `is_restore`, the file may be an earlier copy, whose values replace those of later pushes.
+        """
         deployment, state, self._is_forced = self._deployment, self._state, force
         running = await self._read_core_settings()
         core_fleet = decode_fleet(running.fleet)
         previous = replace(core_fleet, revoked_certificates=core_fleet.revoked_certificates - running.adopted_serials)
         if state.sent_fleet and (sent := decode_fleet(state.sent_fleet)).settings_version > previous.settings_version:
             previous = sent  # The core was restored from before the settings that the other nodes run.
+        self._check_earlier_file(previous, is_restore)
         _check_kept_nodes(previous, deployment.fleet)
         if unknown_ids := sorted(set(self._discarded_hub_ids).difference(previous.hubs_by_id, core_fleet.hubs_by_id)):
             raise InputError(f"--discard-hub names {unknown_ids[0]!r}, which is not a hub of the running fleet")
@@ -317,8 +328,6 @@ class Push:
             certificates = await read_pushed_certificates(deployment, self._transport, upgraded_ids)
             unrecorded_ids = deployment.list_unrecorded_ids(certificates)
         check_directory(deployment, self._state, version, candidates, unrecorded_ids)
-        if deployment.fleet.settings_version < version:
-            self._restored_version = deployment.fleet.settings_version
         self._version = max(self._version, version, *self._state.push_ids)
         counts = (entry for response, _ in results for entry in response.registered_counts.items())
         self._registered_counts = dict(sorted(counts, key=lambda entry: entry[1]))
@@ -335,6 +344,19 @@ class Push:
         while loop.time() < deadline_s and not node_ids <= self._progress.keys():
             await asyncio.sleep(PROGRESS_INTERVAL_S)
             await self._read_progress()
+
+    def _check_earlier_file(self, previous: Fleet, is_restore: bool) -> None:
+        """An earlier file does not show which of its values are edits, and which ones a later push has replaced."""
+        fleet, version = self._deployment.fleet, self._deployment.fleet.settings_version
+        if version < previous.settings_version and (paths := list_changed_settings(previous, fleet)):
+            if not is_restore:
+                raise InputError(
+                    f"nothing was sent: {self._deployment.fleet_path.name} is a copy from settings version {version}, "
+                    f"and differs from the running version {previous.settings_version} in {format_list(paths)}. To "
+                    "keep the running values, put the newer file back or run `cellcascade fleet pull`, and repeat "
+                    "the change. To replace them, run `cellcascade fleet push --restore`"
+                )
+            self._restored_version = version
 
     def _check_deleted_towers(self, previous: Fleet) -> None:
         """No push can undo a revocation, so a truncated file or a mistyped ID would cost a visit to each tower."""

@@ -1,6 +1,6 @@
 """What a deployment directory remembers of its pushes, and the check that it has made the newest one."""
 
-from collections.abc import Mapping, Set
+from collections.abc import Iterator, Mapping, Set
 
 import msgspec
 
@@ -15,6 +15,7 @@ from cellcascade.settings.messages import Settings
 STATE_FILE = f"{AUTHORITY_DIRECTORY}/push.v1.json"
 MAX_REHOME_COUNT = 1 << 31
 """A tower states its own count to the core. A higher one is false, and is not adopted."""
+_MERGED_SETTINGS = frozenset({"settings_version", "revoked_certificates", "retired_authorities", "rehome_count"})
 
 
 class OpenPush(msgspec.Struct, frozen=True):
@@ -149,6 +150,23 @@ def _is_restored_file(deployment: Deployment, state: PushState, settings: Settin
         and settings.hub_id is None
         and _list_members(decode_fleet(settings.fleet)) == _list_members(deployment.fleet)
     )
+
+
+def list_changed_settings(previous: Fleet, fleet: Fleet) -> list[str]:
+    """Return the paths of the values that differ, except those that each push merges or sets itself."""
+    old, new = (dict(_flatten_settings(msgspec.to_builtins(item), "")) for item in (previous, fleet))
+    return sorted(path for path in old.keys() | new.keys() if old.get(path) != new.get(path))
+
+
+def _flatten_settings(value: object, path: str) -> Iterator[tuple[str, object]]:
+    if isinstance(value, dict):
+        for key in value.keys() - _MERGED_SETTINGS:
+            yield from _flatten_settings(value[key], f"{path}.{key}" if path else key)
+    elif isinstance(value, list | tuple) and all(isinstance(item, dict) for item in value):
+        for index, item in enumerate(value):
+            yield from _flatten_settings(item, f"{path}.{item.get('id', index)}")
+    else:
+        yield path, value
 
 
 def check_directory(

@@ -51,13 +51,18 @@ def push_fleet(
     discard_hub: Annotated[
         list[str] | None, typer.Option(metavar="HUB", help="Remove this destroyed hub without its report.")
     ] = None,
+    is_restore: Annotated[
+        bool, typer.Option("--restore", help="Accept an earlier copy of the fleet file, and undo the later settings.")
+    ] = False,
     fleet: FleetOption = DEFAULT_FLEET_PATH,
     credentials: CredentialsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Send the fleet file, revocations and renewed certificates to all nodes. Revert settings that cut nodes off."""
     with open_deployment(fleet) as deployment:
-        run_push(deployment, credentials, as_json, lambda push: push.push_settings(force), discard_hub or ())
+        run_push(
+            deployment, credentials, as_json, lambda push: push.push_settings(force, is_restore), discard_hub or ()
+        )
 
 
 def retire_hub(

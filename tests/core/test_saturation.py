@@ -13,14 +13,16 @@ import pytest
 
 from cellcascade.admin.core_client import CALL_TIMEOUT_S, CoreClient
 from cellcascade.config.fleet import Role
-from cellcascade.core.http_server import MAX_HUB_CALLS_PER_ITERATION, CoreHttpServer
+from cellcascade.core import admission_queue, channel_keeper
+from cellcascade.core.admission_queue import SLICE_S, AdmissionQueue
+from cellcascade.core.http_server import CoreHttpServer
 from cellcascade.core.quorum.client import CALL_TIMEOUT_S as QUORUM_CALL_TIMEOUT_S
 from cellcascade.core.quorum.client import MAX_STARTING_CALL_COUNT, QuorumClient
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.replica import ConflictError, Replica
 from cellcascade.generation.messages import POLL_CORE, WATCH_CORE
 from cellcascade.generation.operator_messages import GET_STATUS, ROLL_BACK, CoreStatus
-from cellcascade.generation.quorum import Answer, StoreRequest
+from cellcascade.generation.quorum import STORE_RECORDS, Answer, StoreRequest
 from cellcascade.generation.registry_messages import READ_REGISTRY, RegistryStatus
 from cellcascade.hub.generations.registry_client import RegistryClient
 from cellcascade.hub.generations.state import HubGenerationState
@@ -29,8 +31,11 @@ from cellcascade.lab.bench.core_processes import CoreProcesses
 from cellcascade.lab.scenario.topology import reserve_address_block
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.loop import VirtualLoop
+from cellcascade.link.http import channel
+from cellcascade.link.http import server as server_module
 from cellcascade.link.http.transport import HttpTransport
-from cellcascade.link.rpc import Empty, Method, Peer, Router, Transport
+from cellcascade.link.relay import RELAY_CALL
+from cellcascade.link.rpc import Empty, Method, Peer, RetryLaterError, Router, Transport, UnreachableError
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import EventLog
 from cellcascade.storage.watermarked_file import Freshness
@@ -38,8 +43,10 @@ from cellcascade.telemetry.messages import REPORT_HUB
 from tests.core.support import SITE_IDS, build_pair
 from tests.core.virtual_core import run_on_core
 from tests.telemetry.support import run_components
+from tests.waiting import wait_until
 
 GET_ITERATION = Method("test.iteration.v1", Empty, int, (Role.HUB,))
+PING = Method("test.ping.v1", Empty, Empty, (Role.HUB, Role.CORE, Role.OPERATOR))
 CALL_COUNT = 40
 
 
@@ -58,6 +65,14 @@ async def iterations():
     task = asyncio.create_task(counter.run())
     yield counter
     task.cancel()
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    """The admission queue's clock. It advances only by the durations that a test assigns to calls."""
+    clock = mock.Mock(now_s=1.0, perf_counter=lambda: clock.now_s)
+    monkeypatch.setattr(admission_queue, "time", clock)
+    return clock
 
 
 @pytest.fixture
@@ -83,8 +98,10 @@ async def test_callers_that_share_a_quorum_read_resume_together(core, iterations
     assert max(indices) - min(indices) <= 1
 
 
-async def test_site_starts_few_hub_calls_per_iteration_but_more_than_it_accepts_connections(core, iterations):
+@pytest.mark.parametrize(("duration_s", "expected_count"), [(SLICE_S / 7.5, 8), (SLICE_S / 1.5, 2), (10 * SLICE_S, 1)])
+async def test_hub_calls_get_one_slice_of_each_iteration(core, iterations, clock, duration_s, expected_count):
     async def get_iteration(peer, request):
+        clock.now_s += duration_s
         return iterations.index
 
     async def wait_for_all_calls(peer, method_name):
@@ -95,24 +112,91 @@ async def test_site_starts_few_hub_calls_per_iteration_but_more_than_it_accepts_
     router.add_handler(GET_ITERATION, get_iteration)
     http_server = CoreHttpServer(create_context(core), core.load_credentials("core-a"), router)
     http_server.wait_for_admission = wait_for_all_calls
-    server = asyncio.create_task(http_server.run())
-    await asyncio.sleep(0.1)
-    async with HttpTransport.for_operator(core.fleet, core.load_credentials("hub-0-a")) as transport:
+    transport = HttpTransport.for_operator(core.fleet, core.load_credentials("hub-0-a"))
+    async with run_components(http_server), transport:
+        await asyncio.sleep(0.1)
         calls = [transport.call_method("core-a", GET_ITERATION, Empty(), 30) for _ in range(CALL_COUNT)]
         indices = await asyncio.gather(*calls)
-    server.cancel()
-    await asyncio.wait([server])
-    assert max(Counter(indices).values()) <= MAX_HUB_CALLS_PER_ITERATION <= CALL_COUNT / 5
-    assert max(indices) - min(indices) <= CALL_COUNT / 3
+    assert max(Counter(indices).values()) == expected_count
+    assert max(indices) - min(indices) <= CALL_COUNT / expected_count + 3
 
 
 @pytest.mark.parametrize("method", [REPORT_HUB, WATCH_CORE], ids=lambda method: method.name)
-async def test_polls_queue_neither_behind_other_calls_nor_behind_each_other(core, method):
-    server, peer = CoreHttpServer(create_context(core), core.load_credentials("core-a"), Router()), Peer("m", Role.HUB)
-    reports = [asyncio.create_task(server.wait_for_admission(peer, method.name)) for _ in range(CALL_COUNT)]
-    await asyncio.gather(*(server.wait_for_admission(peer, POLL_CORE.name) for _ in range(CALL_COUNT)))
-    assert sum(report.done() for report in reports) <= 2 * MAX_HUB_CALLS_PER_ITERATION
-    await asyncio.gather(*reports)
+async def test_polls_overtake_other_calls_without_starving_them(core, clock, method):
+    server, names = CoreHttpServer(create_context(core), core.load_credentials("core-a"), Router()), []
+
+    async def run_call(name):
+        await server.wait_for_admission(Peer("hub-0-a", Role.HUB), name)
+        clock.now_s += SLICE_S / 3.5
+        names.append(name)
+
+    await asyncio.gather(*map(run_call, [method.name] * CALL_COUNT + [POLL_CORE.name] * CALL_COUNT))
+    other_count = names[: len(names) - names[::-1].index(POLL_CORE.name)].count(method.name)
+    assert 6 <= other_count <= CALL_COUNT / 4
+
+
+async def test_cancelled_callers_do_not_stall_the_queue(clock):
+    queue = AdmissionQueue()
+    await queue.wait_for_turn("calls", 1)
+    queue.end_slice()
+    clock.now_s += 1
+    calls = [asyncio.create_task(queue.wait_for_turn("calls", 1)) for _ in range(CALL_COUNT)]
+    for call in calls[:-1]:
+        queue.end_slice()
+        call.cancel()
+        await asyncio.sleep(0)
+    await asyncio.wait_for(calls[-1], 10)
+
+
+@pytest.mark.parametrize("caller_id", ["admin", "core-b"])
+async def test_handshakes_of_operators_and_core_nodes_do_not_queue_behind_hubs(core, caller_id):
+    async def wait_for_turn(queue_name):
+        queue_names.append(queue_name)
+        await is_open.wait()
+
+    async def call_site(node_id):
+        async with HttpTransport.for_operator(core.fleet, core.load_credentials(node_id)) as transport:
+            await transport.call_method("core-a", PING, Empty(), 30)
+
+    router, queue_names, is_open = Router(), [], asyncio.Event()
+    router.add_handler(PING, lambda peer, request: asyncio.sleep(0, request))
+    server = CoreHttpServer(create_context(core), core.load_credentials("core-a"), router)
+    server._wait_for_turn = wait_for_turn
+    async with run_components(server), asyncio.TaskGroup() as tasks:
+        await asyncio.sleep(0.1)
+        tasks.create_task(call_site("hub-0-a"))
+        await wait_until(lambda: queue_names)
+        await call_site(caller_id)
+        assert queue_names == ["handshakes"]
+        is_open.set()
+
+
+async def test_pings_keep_one_connection_to_a_machine_open_beyond_the_idle_timeouts(core, monkeypatch):
+    monkeypatch.setattr(channel_keeper, "IDLE_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(channel, "IDLE_TIMEOUT_S", 1.0)
+    monkeypatch.setattr(server_module, "IDLE_CONNECTION_TIMEOUT_S", 1.0)
+    context = create_context(core)
+    async with core.run_stub_hubs(), HttpTransport(context, core.load_credentials("core-a")) as transport:
+        await transport.call_method("hub-0-a", STORE_RECORDS, StoreRequest(), 30)
+        async with run_components(channel_keeper.ChannelKeeper(context, transport)):
+            await wait_until(lambda: len(transport._channels) == 3)
+            await asyncio.sleep(1.5)
+            for machine_id in core.fleet.machines_by_id:
+                await transport.call_method(machine_id, STORE_RECORDS, StoreRequest(), 30)
+        assert transport._connector.connection_count == 3
+
+
+@pytest.mark.parametrize(("error", "expected_count"), [(RetryLaterError(), 0), (UnreachableError(), 2)])
+def test_only_an_unreachable_site_is_called_through_the_relay(error, expected_count):
+    async def read_registry():
+        transport = mock.Mock(chunk_bytes=1, call_method=mock.AsyncMock(side_effect=error))
+        context = NodeContext("hub-0-a", build_fleet(1, 1), VirtualDisk(), mock.Mock())
+        async with run_components(RegistryClient(context, transport, HubGenerationState("hub-0-a", mock.Mock()))):
+            await asyncio.sleep(5)
+        methods = [call.args[1] for call in transport.call_method.await_args_list]
+        assert methods == [READ_REGISTRY] * 2 + [RELAY_CALL] * expected_count
+
+    VirtualLoop(0).run_coroutine(read_registry())
 
 
 def test_repeated_rollback_calls_pause_reports_only_part_of_the_time_and_never_pause_polls():

@@ -11,11 +11,12 @@ from cellcascade.config.fleet import Role
 from cellcascade.core import fleet_status
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.lab.simulation.loop import VirtualLoop
-from cellcascade.link.rpc import Peer, Router
+from cellcascade.link.rpc import Peer, RetryLaterError, Router
 from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.scores import HeadScore
-from cellcascade.telemetry.messages import REPORT_HUB, ReportResponse
+from cellcascade.telemetry.messages import REPORT_HUB, REPORT_TOWER, ReportResponse
 from cellcascade.telemetry.report_filter import ReportFilter
+from cellcascade.telemetry.reporting import HubTelemetry
 from cellcascade.telemetry.summarizer import FleetSummarizer
 from tests.telemetry.support import DirectTransport, build_fleet, build_report, create_context, run_components
 
@@ -185,3 +186,26 @@ def test_request_gets_the_old_summaries_of_hubs_after_its_time_limit(monkeypatch
         assert (await hub.status.get_summary()).towers.connected_count == TOWER_COUNT
 
     run_with_hub(scenario)
+
+
+@pytest.mark.parametrize(("is_leader", "is_other_site_up"), [(True, False), (True, True), (False, False)])
+def test_towers_stay_with_their_machine_only_while_the_leader_has_lost_the_other_site(is_leader, is_other_site_up):
+    """A tower that moves is sent in full, so an outage of one site would multiply the load of the other."""
+
+    async def list_refusals():
+        fleet, site_router, hub_router, refusals = build_fleet((TOWER_COUNT,)), Router(), Router(), []
+        status = FleetStatus(create_context(fleet, "core-a"), site_router)
+        status.is_leader = lambda: is_leader
+        transport = DirectTransport(Peer("hub-0-a", Role.HUB), {"core-a": site_router})
+        tower = DirectTransport(Peer("tower-0-0", Role.TOWER), {"hub-0-a": hub_router})
+        async with run_components(HubTelemetry(create_context(fleet, "hub-0-a"), transport, hub_router)):
+            for uptime_s in (1, 2):
+                if is_other_site_up:
+                    status.store_core_report("core-b", build_report(uptime_s, {}))
+                await asyncio.sleep(5)
+                call = tower.call_method("hub-0-a", REPORT_TOWER, build_report(uptime_s, {}))
+                refusals += [isinstance(*await asyncio.gather(call, return_exceptions=True), RetryLaterError)]
+                transport.routers.clear()
+        assert refusals == [is_other_site_up or not is_leader, True]
+
+    VirtualLoop(0).run_coroutine(list_refusals())

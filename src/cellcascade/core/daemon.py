@@ -5,6 +5,7 @@ import gc
 import time
 from pathlib import Path
 
+from cellcascade.core.channel_keeper import ChannelKeeper
 from cellcascade.core.dashboard.server import Dashboard
 from cellcascade.core.decision_queries import DecisionQueries
 from cellcascade.core.heap_trimmer import HeapTrimmer
@@ -85,4 +86,5 @@ async def run_core(
         else:
             DecisionQueries(context, router, service.fleet_status, credentials.keyring)
             components.append(Dashboard(context, service.fleet_status, service.get_status))
+            components.append(ChannelKeeper(context, transport))
         await run_components(context, service, *components)

@@ -48,6 +48,7 @@ class FleetStatus:
         self.watched_ids: Set[str] = frozenset()
         """The towers of which the current trial needs every report."""
         self.list_queries: Callable[[str, HubReport], list[DecisionQuery]] = lambda machine_id, report: []
+        self.is_leader: Callable[[], bool] = lambda: False
         self._context = context
         self._reports: dict[str, NodeReports] = {}
         """Includes disconnected nodes, so that the fallbacks of an outage are counted when it ends."""
@@ -214,9 +215,15 @@ class FleetStatus:
         requested_ids = unknown_ids | (served_ids & self.watched_ids)
         queries, interval_s = self.list_queries(peer.node_id, report), len(fleet.towers) / REFRESHED_TOWERS_PER_S
         if interval_s <= fleet.telemetry.report_interval_s:
-            return ReportResponse(queries)
+            return ReportResponse(queries)  # Every report is sent in full, so a tower's moves cost nothing.
         share = MAX_CHANGED_TOWERS_PER_S * fleet.telemetry.report_interval_s / len(fleet.towers)
-        return ReportResponse(queries, round(1000 * interval_s), frozenset(requested_ids), share)
+        return ReportResponse(queries, round(1000 * interval_s), frozenset(requested_ids), share, self._is_only_site())
+
+    def _is_only_site(self) -> bool:
+        fleet, own_id = self._context.fleet, self._context.node_id
+        oldest_s = asyncio.get_running_loop().time() - DISCONNECT_INTERVAL_COUNT / 2 * fleet.telemetry.report_interval_s
+        times_s = (self._contact_times_s.get(key, -math.inf) for key in fleet.site_ids if key != own_id)
+        return all(time_s < oldest_s for time_s in times_s) and self.is_leader()
 
     async def _handle_summary_request(self, peer: Peer, request: Empty) -> FleetSummary:
         return await self.get_summary()

@@ -1,33 +1,39 @@
-"""The core's HTTP server, which keeps a saturated site responsive (journal/core-load.md, journal/core-scale.md)."""
+"""The core's HTTP server, which keeps a saturated site responsive (journal/core-event-loop.md)."""
 
 import asyncio
 import contextlib
 import math
-from collections import defaultdict
+import socket
 from functools import cached_property
 
 from aiohttp import web
 
 from cellcascade.config.fleet import Role
+from cellcascade.core.admission_queue import AdmissionQueue
 from cellcascade.delta.messages import OFFER_BATCH, REPORT_INVENTORY, SUBMIT_BATCH
 from cellcascade.generation.messages import POLL_CORE, READ_BLOB, READ_MANIFESTS, WATCH_CORE
 from cellcascade.generation.operator_messages import ROLL_BACK
 from cellcascade.link.http.server import HttpServer
-from cellcascade.link.identity.credentials import PeerCertificate
+from cellcascade.link.http.transport import CONNECT_TIMEOUT_S
+from cellcascade.link.identity.credentials import PRIORITY_PROTOCOL, PeerCertificate
 from cellcascade.link.rpc import Peer, RejectedError, RetryLaterError
+from cellcascade.link.sockets import wait_until_readable
 from cellcascade.telemetry.messages import REPORT_HUB
 
-MAX_HUB_CALLS_PER_ITERATION = 8
-"""A heartbeat or an operator's call needs many loop iterations, so these must be short. But an iteration also accepts
-a connection, and a transfer that times out in the queue causes one, so each queue must drain faster than that."""
-MAX_RELEASE_CALLS_PER_ITERATION = 64
-"""These calls are cheap, and a rollback needs two of each hub while an iteration may take 50 ms."""
 QUEUE_NAMES = {
     WATCH_CORE.name: "watches",
     **{method.name: "releases" for method in (POLL_CORE, READ_MANIFESTS)},
     **{method.name: "deferrable" for method in (REPORT_HUB, REPORT_INVENTORY, OFFER_BATCH, SUBMIT_BATCH)},
     READ_BLOB.name: "blobs",
 }
+QUEUE_COSTS = {"releases": 1, "watches": 8, "deferrable": 8, "blobs": 8, "other": 8, "handshakes": 24}
+"""A rollback needs two release calls of each hub. A handshake takes as long as several calls."""
+MAX_HANDSHAKE_WAIT_S = 0.7 * CONNECT_TIMEOUT_S
+"""A later handshake would cost its CPU time and then exceed the caller's timeout."""
+CLIENT_HELLO_TIMEOUT_S = 60.0
+MAX_ACCEPT_COUNT = 64
+"""In one iteration of the event loop."""
+ACCEPT_RETRY_S = 0.1
 PAUSE_S_PER_MACHINE = 0.01
 MAX_PAUSE_S = 2.0
 """A rollback pauses the deferrable calls, for less than their timeouts."""
@@ -38,9 +44,39 @@ class CoreHttpServer(HttpServer):
     _pause_end_s = -math.inf
 
     @cached_property
-    def _admission_slots(self) -> defaultdict[str | None, asyncio.Semaphore]:
-        slots = {"releases": asyncio.Semaphore(MAX_RELEASE_CALLS_PER_ITERATION)}
-        return defaultdict(lambda: asyncio.Semaphore(MAX_HUB_CALLS_PER_ITERATION), slots.items())
+    def _queue(self) -> AdmissionQueue:
+        return AdmissionQueue()
+
+    async def _accept_connections(self, runner: web.AppRunner, listener: socket.socket) -> None:
+        """Empty the kernel's queue at once, because it would keep an operator or a core node behind all hubs."""
+        async with asyncio.TaskGroup() as handshakes:
+            while True:
+                await wait_until_readable(listener)
+                try:
+                    for _ in range(MAX_ACCEPT_COUNT):
+                        handshakes.create_task(self._run_handshake(runner, listener.accept()[0]))
+                except BlockingIOError:
+                    continue
+                except OSError:  # The process may lack file descriptors.
+                    await asyncio.sleep(ACCEPT_RETRY_S)
+
+    async def _run_handshake(self, runner: web.AppRunner, connection: socket.socket) -> None:
+        assert runner.server
+        with contextlib.suppress(OSError), contextlib.ExitStack() as ownership:
+            ownership.enter_context(connection).setblocking(False)
+            async with asyncio.timeout(CLIENT_HELLO_TIMEOUT_S):
+                await wait_until_readable(connection)
+            if PRIORITY_PROTOCOL.encode() not in connection.recv(4096, socket.MSG_PEEK):
+                async with asyncio.timeout(MAX_HANDSHAKE_WAIT_S):
+                    await self._wait_for_turn("handshakes")
+                connection.getpeername()  # This raises if the caller has reset the connection.
+                self._queue.end_slice()
+            ownership.pop_all()
+            tls_context = self._credentials.get_server_context()
+            await asyncio.get_running_loop().connect_accepted_socket(runner.server, connection, ssl=tls_context)
+
+    async def _wait_for_turn(self, queue_name: str) -> None:
+        await self._queue.wait_for_turn(queue_name, QUEUE_COSTS[queue_name])
 
     def _authenticate_peer(self, request: web.Request) -> Peer:
         """Record the calls of hub machines that the fleet file lacks. They prove that it may be outdated."""
@@ -59,8 +95,9 @@ class CoreHttpServer(HttpServer):
     async def wait_for_admission(self, peer: Peer, method_name: str) -> None:
         loop = asyncio.get_running_loop()
         if peer.role is Role.HUB:
-            async with self._admission_slots[name := QUEUE_NAMES.get(method_name)]:
-                await asyncio.sleep(max(self._pause_end_s - loop.time(), 0) if name == "deferrable" else 0)
+            if (name := QUEUE_NAMES.get(method_name, "other")) == "deferrable" and loop.time() < self._pause_end_s:
+                await asyncio.sleep(self._pause_end_s - loop.time())
+            await self._wait_for_turn(name)
         elif method_name == ROLL_BACK.name and loop.time() > self._pause_end_s + MIN_PAUSE_GAP_S:
             pause_s = min(PAUSE_S_PER_MACHINE * len(self._context.fleet.machines_by_id), MAX_PAUSE_S)
             self._pause_end_s = loop.time() + pause_s

@@ -53,6 +53,7 @@ class CoreService:
         replica.check_format, replica.get_connected_format = gate.check_can_commit, gate.get_connected_format
         count_towers = self.fleet_status.count_connected_towers
         leadership = Leadership(context, store, replica, count_towers, lambda: keyring.can_sign() and gate.can_lead())
+        self.fleet_status.is_leader = leadership.is_leader
         site_router = self.operator_gate = OperatorGate(site_router, leadership)
         intake = BatchIntake(context, site_router, replica, leadership, self.fleet_status)
         releaser = Releaser(context, replica, leadership, self.fleet_status)

@@ -1,6 +1,7 @@
 """Calls from a hub machine to one core site through the other."""
 
 import itertools
+from collections.abc import Iterator
 from typing import Annotated
 
 import msgspec
@@ -8,7 +9,7 @@ import msgspec
 from cellcascade.config.fleet import Fleet, Role
 from cellcascade.config.links import LinkSettings
 from cellcascade.link.budget.http_budget import CORE_CALLER_SHARE, compute_chunk_bytes
-from cellcascade.link.rpc import Method, Priority, Transport
+from cellcascade.link.rpc import Method, Priority, Transport, UnreachableError
 
 
 class RelayedCall(msgspec.Struct, frozen=True):
@@ -33,9 +34,30 @@ class RelayTransport(Transport):
         return await self._transport.call_method(self._relay_site_id, RELAY_CALL, call, 2 * timeout_s)
 
 
+class CoreRoutes:
+    """For one call: each site with `transport`, starting with `leader_id`, and then each through the other.
+
+    A site that has refused the call is not asked again through a relay. Without a leader, every machine would do that,
+    and each relayed call loads both sites and the link on which they form their cluster.
+    """
+
+    def __init__(self, transport: Transport, fleet: Fleet, leader_id: str) -> None:
+        self._transport = transport
+        self._links = fleet.links
+        self._site_ids = sorted(fleet.site_ids, key=leader_id.__ne__)
+        self._refusing_ids: set[str] = set()
+
+    def __iter__(self) -> Iterator[tuple[str, Transport]]:
+        for site_id in self._site_ids:
+            yield site_id, self._transport
+        for site_id, relay_id in itertools.permutations(self._site_ids, 2):
+            if site_id not in self._refusing_ids:
+                yield site_id, RelayTransport(self._transport, relay_id, self._links)
+
+    def record_error(self, site_id: str, error: Exception) -> None:
+        if not isinstance(error, UnreachableError):
+            self._refusing_ids.add(site_id)
+
+
 def list_core_routes(transport: Transport, fleet: Fleet, leader_id: str) -> list[tuple[str, Transport]]:
-    """Return each site with `transport`, starting with `leader_id`, and then each through the other."""
-    site_ids = sorted(fleet.site_ids, key=leader_id.__ne__)
-    pairs = itertools.permutations(site_ids, 2)
-    relayed = [(site_id, RelayTransport(transport, relay_id, fleet.links)) for site_id, relay_id in pairs]
-    return [*((site_id, transport) for site_id in site_ids), *relayed]
+    return list(CoreRoutes(transport, fleet, leader_id))

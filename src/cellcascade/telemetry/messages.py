@@ -164,6 +164,8 @@ class ReportResponse(PendingQueries, frozen=True, omit_defaults=True):
     """The towers whose next report the site needs in any case."""
     max_changed_share: Annotated[float, msgspec.Meta(gt=0)] = 1.0
     """Of a machine's towers, how many others one call may carry in full."""
+    is_only_site: bool = False
+    """Whether this site leads, and gets no report from the other. No machine is then likely to reach that one."""
 
 
 REPORT_TOWER = Method("telemetry.tower.v2", NodeReport, PendingQueries, (Role.TOWER,))

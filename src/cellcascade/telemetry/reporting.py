@@ -157,6 +157,8 @@ class HubTelemetry:
         self._get_load_reports = get_load_reports
         self._unsent_by_site: dict[str, dict[str, NodeReport]] = {site_id: {} for site_id in context.fleet.site_ids}
         self._unreachable_site_ids: set[str] = set()
+        self._only_site_ids: set[str] = set()
+        """The sites whose last response had `is_only_site`."""
         router.add_handler(REPORT_TOWER, self._handle_report)
 
     async def run(self) -> None:
@@ -170,6 +172,7 @@ class HubTelemetry:
             del self._unsent_by_site[site_id]
             self.queries_by_site.pop(site_id, None)
             self._unreachable_site_ids.discard(site_id)
+            self._only_site_ids.discard(site_id)
 
     async def _handle_report(self, peer: Peer, report: NodeReport) -> PendingQueries:
         fleet = self._context.fleet
@@ -181,7 +184,8 @@ class HubTelemetry:
         for unsent in self._unsent_by_site.values():
             unsent[peer.node_id] = report
         queries = [item for items in self.queries_by_site.values() for item in items if item.tower_id == peer.node_id]
-        if self._unreachable_site_ids and not queries:  # The tower moves on to a machine that may reach every site.
+        # The tower moves on to a machine that may reach every site. That one sends its report in full.
+        if self._unreachable_site_ids and not (queries or self._only_site_ids):
             raise RetryLaterError("a core site is unreachable")
         return PendingQueries(queries)
 
@@ -192,16 +196,18 @@ class HubTelemetry:
         ratios = [self._context.metrics.get(f"worker_utilization_ratio:{index}") for index in range(worker_count)]
         percents = tuple(None if ratio is None else round(100 * ratio) for ratio in ratios)
         report = replace(report, loads=self._get_load_reports(), worker_utilization_percents=percents)
+        is_only_site = False
         try:
             response = await self._transport.call_method(
                 site_id, REPORT_HUB, report_filter.build_report(report, towers)
             )
             report_filter.handle_response(response)
-            self.queries_by_site[site_id] = response.queries
+            self.queries_by_site[site_id], is_only_site = response.queries, response.is_only_site
             self._unreachable_site_ids.discard(site_id)
         except CallError:
             self.queries_by_site.pop(site_id, None)
             self._unreachable_site_ids.add(site_id)
+        (self._only_site_ids.add if is_only_site else self._only_site_ids.discard)(site_id)
 
 
 class CoreTelemetry:

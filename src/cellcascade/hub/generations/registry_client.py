@@ -6,7 +6,6 @@ Each registry response states that version. A machine with older settings confir
 """
 
 import asyncio
-import contextlib
 import itertools
 import math
 from typing import TypeVar
@@ -24,7 +23,7 @@ from cellcascade.generation.registry_messages import (
 )
 from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.generations.state import HubGenerationState
-from cellcascade.link.relay import list_core_routes
+from cellcascade.link.relay import CoreRoutes
 from cellcascade.link.rpc import MAX_LONG_POLL_S, CallError, Method, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.node.notifier import Notifier
@@ -180,11 +179,14 @@ class RegistryClient:
         """
         responses: list[ResponseT] = []
         pending_indices: set[int] = set()
+        routes = CoreRoutes(self._transport, self._context.fleet, self.leader_id)
 
         async def call_site(index: int, site_id: str, transport: Transport) -> None:
-            with contextlib.suppress(CallError):  # The release tracker reports an unreachable site.
+            try:
                 responses.append(await transport.call_method(site_id, method, request, CALL_TIMEOUT_S))
                 self.leader_id = site_id
+            except CallError as error:  # The release tracker reports an unreachable site.
+                routes.record_error(site_id, error)
             pending_indices.remove(index)
             self._changed.notify_waiters()
 
@@ -195,7 +197,7 @@ class RegistryClient:
             """Only a call for which a tower waits is worth more load on a slow site."""
             return method.name != READ_REGISTRY.name or self._request_count > self._completed_request_count
 
-        for index, route in enumerate(list_core_routes(self._transport, self._context.fleet, self.leader_id)):
+        for index, route in enumerate(routes):
             pending_indices.add(index)
             self._tasks.create_task(call_site(index, *route))
             await self._changed.wait_until(is_finished, ROUTE_DELAY_S)

@@ -5,6 +5,7 @@ handshake for each concurrent call and for each timeout, and become slower still
 """
 
 import asyncio
+import contextlib
 import itertools
 import math
 import socket
@@ -56,6 +57,12 @@ class Channel:
         if response is None and self._error:
             raise aiohttp.ClientConnectionError(str(self._error) or "the connection timed out")
         return response
+
+    async def send_ping(self) -> None:
+        """Restart the idle timeouts of both ends. A channel with unsent data is not idle, and the ping could block."""
+        if self._connection and not self._connection[1].get_write_buffer_size():
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                await self._connection[0].ping()
 
     async def _exchange_messages(self, name: str, body: bytes, limit_bytes: int) -> Response | None:
         assert self._connection

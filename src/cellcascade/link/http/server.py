@@ -65,11 +65,17 @@ class HttpServer:
         with listener:
             await runner.setup()
             try:
-                tls_context = self._credentials.get_server_context()
-                await web.SockSite(runner, listener, ssl_context=tls_context, backlog=LISTEN_BACKLOG).start()
-                raise await self._violated_invariants.get()
+                async with asyncio.TaskGroup() as tasks:
+                    accepting = tasks.create_task(self._accept_connections(runner, listener))
+                    error = await self._violated_invariants.get()
+                    accepting.cancel()
+                raise error
             finally:
                 await runner.cleanup()
+
+    async def _accept_connections(self, runner: web.AppRunner, listener: socket.socket) -> None:
+        tls_context = self._credentials.get_server_context()
+        await web.SockSite(runner, listener, ssl_context=tls_context, backlog=LISTEN_BACKLOG).start()
 
     async def wait_for_admission(self, peer: Peer, method_name: str) -> None:
         """A subclass can delay the calls of `peer`. A call whose caller disconnects meanwhile is skipped."""

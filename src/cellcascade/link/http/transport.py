@@ -242,6 +242,11 @@ class HttpTransport(Transport):
             raise RejectedError(f"{peer_id} answered {name} with HTTP status {response.status}")
         return unwrap_result(_CALL_STATUSES[response.status], response.body)
 
+    async def ping_channel(self, machine_id: str) -> None:
+        """Open this site's channel to a hub machine, or keep it open. This waits for no answer."""
+        host, port = self._context.fleet.get_address(self._context.node_id, machine_id)
+        await self._open_channel(machine_id, f"https://{format_endpoint(host, port)}").send_ping()
+
     def _apply_fleet(self) -> Fleet:
         """Return the current fleet. A changed budget starts with empty buckets."""
         fleet, node_id = self._context.fleet, self._context.node_id
@@ -329,14 +334,19 @@ class HttpTransport(Transport):
         if priority is Priority.SYNC or len(body) > MAX_CHANNEL_BODY_BYTES or is_large_download:
             return None
         origin, _, name = url.partition(CALL_PATH_PREFIX)
+        channel = self._open_channel(peer_id, origin)
+        response = await channel.send_call(name, body, min(limit_bytes, MAX_CHANNEL_BODY_BYTES))
+        return None if response and 0 < response.required_bytes <= limit_bytes else response
+
+    def _open_channel(self, peer_id: str, origin: str) -> Channel:
+        """Return the open channel, or a new one that connects in the background."""
         key = peer_id, origin, self._credentials.get_client_context()
         if key not in self._channels or self._channels[key].is_closed():
             session = self._get_session()
             check_transport = partial(self._connector.check_transport, format_server_name(peer_id))
             self._channels[key] = Channel(partial(_open_websocket, session, self._connector, *key), check_transport)
             self._channels[key].task.add_done_callback(lambda _: self._delete_closed_channel(key))
-        response = await self._channels[key].send_call(name, body, min(limit_bytes, MAX_CHANNEL_BODY_BYTES))
-        return None if response and 0 < response.required_bytes <= limit_bytes else response
+        return self._channels[key]
 
     def _delete_closed_channel(self, key: tuple[str, str, ssl.SSLContext]) -> None:
         if key in self._channels and self._channels[key].task.done():

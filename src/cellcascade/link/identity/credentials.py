@@ -45,6 +45,9 @@ OPERATOR_UNITS = {
 }
 """By a certificate's organizational unit. Release 0.4.3 has no roles, and refuses all units but the first."""
 
+PRIORITY_PROTOCOL = "cellcascade-priority"
+"""Operators and core nodes offer this with ALPN, so a busy site starts their handshakes first. No server selects it."""
+
 KeyT = TypeVar("KeyT")
 
 
@@ -245,7 +248,12 @@ class Credentials:
         if server_side:
             context.num_tickets = 0
             context.sni_callback = self._select_server_context
+        elif any(item.value in (Role.CORE, *OPERATOR_UNITS) for item in self._list_units()):
+            context.set_alpn_protocols([PRIORITY_PROTOCOL, "http/1.1"])
         return context
+
+    def _list_units(self) -> list[x509.NameAttribute[Any]]:
+        return self.read_certificate().subject.get_attributes_for_oid(x509.NameOID.ORGANIZATIONAL_UNIT_NAME)
 
     def _select_server_context(self, connection: ssl.SSLSocket | ssl.SSLObject, *_: object) -> None:
         connection.context = self.get_server_context()

@@ -1,4 +1,4 @@
-"""The scheduling priority of the threads that answer requests."""
+"""The scheduling priority and the CPUs of the threads that answer requests."""
 
 import contextlib
 import os
@@ -18,3 +18,14 @@ def raise_priority() -> int:
             with contextlib.suppress(PermissionError):
                 return os.nice(-decrement)
     return os.getpriority(os.PRIO_PROCESS, 0)
+
+
+def restrict_to_cpu_share(index: int, share_count: int) -> None:
+    """Keep the calling thread, and those that it starts, on share `index` of its CPUs, if each share can have one.
+
+    A kernel may otherwise run two busy processes on one CPU for over 100 ms, while another is idle
+    (journal/dense-misses.md).
+    """
+    if len(cpus := sorted(os.sched_getaffinity(0))) >= share_count:
+        with contextlib.suppress(OSError):
+            os.sched_setaffinity(0, cpus[index::share_count])

@@ -168,6 +168,17 @@ async def test_workers_serve_exactly_the_generations_that_they_could_load(hub):
     assert [await hub.is_serving(1, generation) for generation in (1, 2, 3)] == [False, True, False]
 
 
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="the test needs a CPU for each of two workers")
+async def test_workers_divide_the_cpus_of_the_machine(hub):
+    await hub.pool.set_generations([hub.save_generation(1)])
+    assert await hub.is_serving(0, 1) and await hub.is_serving(1, 1)
+    first_cpus, second_cpus = (
+        set().union(*(os.sched_getaffinity(thread.id) for thread in psutil.Process(pid).threads()))
+        for pid in hub.list_worker_pids()
+    )
+    assert first_cpus.isdisjoint(second_cpus) and first_cpus | second_cpus == os.sched_getaffinity(0)
+
+
 @pytest.fixture
 def gpu_fault_path(tmp_path, monkeypatch, request):
     (path := tmp_path / "gpu-fault").write_text(request.param)

@@ -45,7 +45,7 @@ from cellcascade.hub.escalation.worker_messages import (
 from cellcascade.model.gpu.device import open_gpu_device
 from cellcascade.model.spec import Floats
 from cellcascade.node.limits import count_cores
-from cellcascade.node.priority import raise_priority
+from cellcascade.node.priority import raise_priority, restrict_to_cpu_share
 from cellcascade.node.process import trim_heap
 from cellcascade.protocol.client import ESCALATED_DEADLINE_NS
 
@@ -80,6 +80,8 @@ class Worker:
         udp_socket = socket.socket(type=socket.SOCK_DGRAM) if descriptor is None else socket.socket(fileno=descriptor)
         udp_socket.setblocking(False)
         core_count = count_cores()
+        if descriptor is not None:
+            restrict_to_cpu_share(arguments.index, arguments.worker_count)
         self._server = RequestServer(arguments.index, min(core_count / arguments.worker_count, 1), time.monotonic())
         has_spare_core = core_count >= 2 * arguments.worker_count
         host = _RecordingHost(udp_socket, arguments.call_descriptor)

@@ -75,6 +75,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     """The generation that was released at the commit, or 0. For a fold of another lineage, the head of that one."""
     has_superset_ledger: bool = False
     """Whether the ledger descends from one of release 0.2, so that it can list deltas which the weights lack."""
+    group_start: int = 0
+    """If this fold of a replaced lineage directly follows others, the first of them. They all have one height."""
 
     @property
     def weights_source(self) -> int:

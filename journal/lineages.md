@@ -18,8 +18,8 @@ None differs in speed, so none was timed.
 | Store side results in the receipt of a served generation | No number for `rollback --to` or `export`, and a second kind of stored model |
 | **Commit a generation of the old lineage, and withhold it** | Chosen. Receipts, retention, the archive and the checker apply unchanged |
 
-Each extra generation ages the towers' deltas by one, and the limit is three. So a period folds at most one replaced lineage, and the
-rollback after it is omitted when the served lineage's round follows in the same period.
+Each extra generation ages the towers' deltas by one, and the limit is three. So a period's folds of replaced lineages
+[count as one generation](bugs/one-replaced-lineage-per-period.md), and the rollback after them is omitted when the served lineage's round follows in the same period.
 
 ## Retention
 

@@ -170,10 +170,12 @@ def check_staleness(history: History) -> Iterator[str]:
 
     chain = set(history.list_final_chain())
     numbers = chain | {event["generation"] for event in history.events["head_learned"]}
+    grouped = {number for number, generation in history.generations.items() if generation.group_start}
 
     def count_generations(base: int, head: float) -> float:
         """Numbers that the core skipped between two generations of the final chain are not generations."""
-        return sum(base < number <= head for number in numbers) if {base, head} <= chain else head - base
+        count = sum(base < number <= head for number in numbers) if {base, head} <= chain else head - base
+        return count - sum(base < number <= head for number in grouped)
 
     for delta_id in sorted(accepted_ids):
         head = min((find_head(heads[event["node"]], event["time_s"]) for event in admissions[delta_id]), default=np.inf)

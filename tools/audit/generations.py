@@ -112,6 +112,8 @@ class Generation:
     action_costs: list[list | None]
     """For each decision type, `[outcome][action]`."""
     label: str
+    group_start: int
+    """The first of the folds of replaced lineages whose height this one shares, or 0."""
 
     def get_tolerance(self) -> float:
         return INT8_TOLERANCE if self.tower.is_int8 or self.hub.is_int8 else TOLERANCE
@@ -222,4 +224,5 @@ def load_generation(manifest_path: Path) -> Generation:
         replaces=rest[5] if len(rest) > 5 else number - 1,
         action_costs=load_action_costs(blob_directory, hub),
         label=rest[2][0] if len(rest) > 2 else "",
+        group_start=rest[7] if len(rest) > 7 else 0,
     )

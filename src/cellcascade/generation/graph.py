@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from itertools import pairwise
 from typing import NamedTuple
 
+from cellcascade.generation.jumps import get_group_start
 from cellcascade.generation.manifest import EMPTY_LEDGER, Manifest, Signed
 from cellcascade.generation.manifest_migration import migrate_manifests
 
@@ -36,7 +37,8 @@ class GenerationGraph:
     def count_commits(self, base: int, head: int) -> int:
         """Return how many generations follow `base` up to `head`. Without the manifest of either, it is a minimum."""
         numbers = sorted({base, head, *(number for number in self.manifests if base < number < head)})
-        pairs = pairwise(map(self.manifests.get, numbers)) if base < head else ()
+        groups = {get_group_start(number, self.manifests): number for number in numbers}
+        pairs = pairwise(map(self.manifests.get, groups.values())) if base < head else ()
         # A generation that the core has lost can be higher than its successor.
         return sum(max(later.height - earlier.height, 1) if earlier and later else 1 for earlier, later in pairs)
 

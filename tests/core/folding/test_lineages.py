@@ -1,12 +1,16 @@
 import asyncio
+from unittest import mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from cellcascade.core.folding.round_committer import RoundCommitter
 from cellcascade.delta.fold import recompute_tower_patch
 from cellcascade.delta.patch import apply_patch
+from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.lab.simulation.daemons import run_simulated_hub
+from cellcascade.link.rpc import RetryLaterError
 from tests.core.recovery.support import find_generation, upload_delta
 from tests.core.support import CORE_IDS, build_batch, build_delta, build_pair, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
@@ -114,44 +118,70 @@ async def test_state_of_format_version_1_keeps_its_generations_and_lineages(core
     assert await core.client.roll_back() == number + 2 and core.get_snapshot().head.restores == 1
 
 
-@pytest.mark.parametrize(
-    "period_count",
-    [
-        3,
-        pytest.param(
-            1,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="one replaced lineage is folded per period"
-            ),
-        ),
-    ],
-)
-@run_on_core()
-async def test_deltas_of_three_replaced_lineages_are_folded(core, period_count):
+async def queue_replaced_lineages(core, lineage_count):
+    """Pause, and leave one delta queued in each of `lineage_count` replaced lineages. Return the served lineage."""
     await core.client.set_paused(True)
-    deltas = [build_delta(lineage, lineage=lineage) for lineage in (1, 2, 3)]
-    for seed, delta in enumerate(deltas, 1):
-        await core.submit_batch(build_batch(delta))
-        await core.client.publish_models(build_pair(seed), True, True)
-    await core.client.set_paused(False)
-
-    await asyncio.sleep(period_count * PERIOD_S + 5)
-
-    assert core.list_folded_sequences() == [1, 2, 3]
-
-
-@run_on_core(run_simulated_hub)
-async def test_folds_of_replaced_lineages_do_not_make_a_delta_stale_within_one_period(core):
-    await core.client.set_paused(True)
-    for lineage in (1, 2, 3):
+    for lineage in range(1, lineage_count + 1):
         await core.submit_batch(build_batch(build_delta(lineage, lineage=lineage)))
         await core.client.publish_models(build_pair(lineage), True, True)
-    await asyncio.sleep(5)
-    in_training = build_delta(4, lineage=4)
+    return lineage_count + 1
+
+
+@pytest.mark.parametrize("lineage_count", [3, 12])
+@run_on_core()
+async def test_all_replaced_lineages_and_the_served_one_are_folded_in_one_period(core, lineage_count):
+    served = await queue_replaced_lineages(core, lineage_count)
+    await core.submit_batch(build_batch(build_delta(served, lineage=served)))
     await core.client.set_paused(False)
-    await core.wait_for_head(5)
+
+    await asyncio.sleep(PERIOD_S + 5)
+
+    snapshot = core.get_snapshot()
+    assert core.list_folded_sequences() == list(range(1, served + 1))
+    assert (snapshot.released.number, snapshot.released.height) == (2 * served, served + 2)
+
+
+@pytest.mark.parametrize("lineage_count", [3, 10])
+@run_on_core(run_simulated_hub)
+async def test_folds_of_replaced_lineages_do_not_make_a_delta_stale_within_one_period(core, lineage_count):
+    served = await queue_replaced_lineages(core, lineage_count)
+    await asyncio.sleep(5)
+    in_training = build_delta(served, lineage=served)
+    await core.client.set_paused(False)
+    await core.wait_for_head(served + 1)
     await asyncio.sleep(PERIOD_S / 2)
+    assert core.get_snapshot().head.number == 2 * served
 
     await upload_delta(core, in_training)
 
     assert await find_generation(core, in_training)
+
+
+@run_on_core()
+async def test_one_replaced_lineage_is_folded_per_period_while_a_hub_would_count_each_fold(core):
+    await queue_replaced_lineages(core, 3)
+    with mock.patch("cellcascade.core.store.snapshot.FLEET_FORMAT", FLEET_FORMAT + 1):
+        await core.client.set_paused(False)
+        await core.wait_for_head(5)
+        await asyncio.sleep(PERIOD_S / 2)
+
+    assert core.list_folded_sequences() == [1]
+
+
+@run_on_core()
+async def test_discarded_round_of_a_replaced_lineage_does_not_delay_the_other_lineages(core):
+    served = await queue_replaced_lineages(core, 2)
+    await core.submit_batch(build_batch(build_delta(served, lineage=served)))
+    await asyncio.sleep(PERIOD_S)
+    fold_round = RoundCommitter._fold_round
+
+    async def fail_second_lineage(self, base, parent, batch_sum):
+        if parent.lineage == 2:
+            raise RetryLaterError("no core node returned the weights")
+        await fold_round(self, base, parent, batch_sum)
+
+    with mock.patch.object(RoundCommitter, "_fold_round", fail_second_lineage):
+        await core.client.set_paused(False)
+        await asyncio.sleep(PERIOD_S / 2)
+
+    assert core.list_folded_sequences() == [1, served]

@@ -42,7 +42,7 @@ async def fold_round(core, lineage):
     """Return the record of the learned generation, and the trusted rows on which it was validated."""
     calls, fold_batches = [], round_committer.fold_batches
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(round_committer, "fold_batches", lambda *items: calls.append(items[-1]) or fold_batches(*items))
+        patch.setattr(round_committer, "fold_batches", lambda *items: calls.append(items[-2]) or fold_batches(*items))
         await core.fold_deltas(build_delta(0, lineage, sample_row_count=0))
     record = [record for record in core.get_snapshot().state.history if record.kind == "learned"][-1]
     return record, calls[-1] and decode_rows(calls[-1])

@@ -109,7 +109,7 @@ class StubView:
         lineage = max(other for other in self.imports if other <= number)
         kind = "import" if number == lineage else "learned"
         fields = {"number": number, "lineage": lineage, "height": height, "kind": kind, "restores": None}
-        return SimpleNamespace(**fields | self.manifest_changes.get(number, {}))
+        return SimpleNamespace(**fields | {"group_start": 0} | self.manifest_changes.get(number, {}))
 
     def build_graph(self):
         numbers = (number for number in range(1, self.head + 1) if self._is_committed(number))

@@ -30,7 +30,9 @@ def build_history(base, head, parent):
     chain = [*range(1, parent + 1), *later]
     parents = {number: number - 1 for number in range(1, 7)} | dict(zip(chain[1:], chain, strict=False))
     history.generations = {
-        number: SimpleNamespace(number=number, sha256=number, parent_sha256=parent_number, receipt={"entries": []})
+        number: SimpleNamespace(
+            number=number, sha256=number, parent_sha256=parent_number, receipt={"entries": []}, group_start=0
+        )
         for number, parent_number in parents.items()
     }
     history.deltas = {"id": msgspec.msgpack.encode({"content": {"base_generation": base}})}

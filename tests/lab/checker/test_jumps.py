@@ -1,6 +1,7 @@
 """Plants admissions and refusals on both sides of a jump of generation numbers."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.lab.checker.synthetic_history import SyntheticHistory
 
@@ -80,3 +81,25 @@ def test_refused_delta_may_be_in_a_lost_fold_only_if_that_is_void(use, tmp_path)
     )
     history.find_events("generation_activated", generation=6)[0]["event"] = use or "transfer_started"
     assert history.check(tmp_path).violations["staleness"] == bool(use)
+
+
+@pytest.mark.parametrize(
+    ("lineages", "served_number", "base", "is_stale"),
+    [
+        ((2, 3, 4), 6, 4, False),
+        ((2, 3, 4), 6, 3, True),
+        pytest.param((2, 2, 2), 6, 4, True, id="one_lineage"),
+        pytest.param((2, 3, 4), 7, 4, True, id="served_fold"),
+    ],
+)
+def test_group_counts_as_one_generation_only_if_it_has_unserved_folds_of_different_lineages(
+    lineages, served_number, base, is_stale, tmp_path
+):
+    history = SyntheticHistory()
+    for number, lineage in enumerate(lineages, 7):
+        history.manifests[0] = replace(history.manifests[2], lineage=lineage, group_start=7 * (number > 7))
+        history.add_copy(number, source=0, parent=number - 1, time_s=13, is_rollback=False)
+        del history.manifests[0]
+    for event in history.find_events("generation_activated"):
+        event["generation"] = min(event["generation"], served_number)
+    assert count_admission_violations(history, base, tmp_path) == is_stale

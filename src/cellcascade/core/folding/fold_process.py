@@ -26,6 +26,7 @@ def fold_batches(
     settings: LearningSettings,
     generation: int,
     trusted_rows: bytes | None = None,
+    trains_hub: bool = True,
 ) -> Candidate:
     """Return the result of `build_candidate`, which must also be able to replace `released`. `blobs` has both pairs.
 
@@ -38,9 +39,9 @@ def fold_batches(
     fold_with_rows = functools.partial(run_child, released, child_sum, state, settings, generation, trusted_rows)
     try:
         try:
-            candidate, gates = fold_with_rows()
+            candidate, gates = fold_with_rows(trains_hub)
         except ChildProcessError as error:
-            if not has_trainer_plugin(parent.hub, settings):
+            if not (trains_hub and has_trainer_plugin(parent.hub, settings)):
                 raise
             candidate, gates = fold_with_rows(False)
             candidate = dataclasses.replace(candidate, hub_error=f"with hub_trainer {settings.hub_trainer}, {error}")

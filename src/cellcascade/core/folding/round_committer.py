@@ -87,21 +87,33 @@ class RoundCommitter:
             await self._validator.validate_imports()
             is_held = self._is_held(state) or state.release.pending_folds or self._importer.is_importing()
             if is_due and not is_held:
-                for lineage in self._select_lineages():
-                    if not await reserve_branch(self._context, self._replica, lineage):
-                        continue
+                await self._commit_open_rounds(now_s)
+                await self._release_newer_number()
+
+    async def _commit_open_rounds(self, now_s: float) -> None:
+        """A round that is discarded does not stop those of the other lineages."""
+        errors = []
+        for lineage in self._select_lineages():
+            if not self._leadership.can_commit() or self._is_held(self._replica.snapshot.state):
+                break
+            try:
+                if await reserve_branch(self._context, self._replica, lineage):
                     await self._commit_open_round(lineage)
                     self._period_start_s = now_s
-                await self._release_newer_number()
+            except RetryLaterError as error:
+                errors.append(error)
+        if errors:
+            raise errors[0]
 
     def _is_held(self, state: CoreState) -> bool:
         return state.paused or self._releaser.is_holding_rounds(state)
 
     def _select_lineages(self) -> list[int]:
-        """Return at most one replaced lineage, because each generation ages the towers' deltas, then the served one."""
-        lineages, released = self._intake.list_lineages(), self._replica.snapshot.released
-        served = [lineage for lineage in lineages if released and lineage == released.lineage]
-        return [lineage for lineage in lineages if lineage not in served][:1] + served
+        """Return the replaced lineages, whose folds age the towers' deltas by one generation, then the served one."""
+        lineages, base = self._intake.list_lineages(), self._replica.snapshot
+        served = [lineage for lineage in lineages if base.released and lineage == base.released.lineage]
+        replaced = [lineage for lineage in lineages if lineage not in served]
+        return (replaced if base.can_group_folds() else replaced[:1]) + served
 
     async def _release_newer_number(self) -> None:
         """Follow an unreleased head with a rollback, or the towers' base generation would become stale."""
@@ -168,6 +180,7 @@ class RoundCommitter:
                 self._context.fleet.learning,
                 head.number,
                 trusted_rows,
+                is_served,  # The served round would wait for the training, and for each hub's copy of its result.
             )
             self._fold = _Fold(parent, parent_pair, inputs, candidate)
             duration_s = round(asyncio.get_running_loop().time() - start_s, 1)
@@ -181,6 +194,8 @@ class RoundCommitter:
 
         def release_generation(state: CoreState) -> CoreState:
             number = state.release.head
+            if not is_served:  # Only the newest heads stay listed, and a group can have more folds.
+                state = state.set_lineage_head(released.lineage, base.find_lineage_heads()[released.lineage])
             if candidate.parent_comparison:
                 state = state.update_record(number, comparison=Comparison(parent.number, candidate.parent_comparison))
             if rejection:

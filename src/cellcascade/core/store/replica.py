@@ -342,6 +342,7 @@ class Replica:
         is_other_lineage = patch_base and base.released and base.released.lineage != successor.lineage
         # Within an epoch, a higher generation that a hub has returned must not age the towers' deltas.
         is_same_epoch = parent is not None and parent.height and parent.number == number - 1
+        group_start = base.find_open_group() if is_other_lineage and is_same_epoch else 0
         gates = successor.pair.gates
         if base.state.release.fleet_format < QUORUM_FLEET_FORMAT and successor.kind != "rollback":
             gates = tuple(replace(gate.remove_deferral(), fallback=b"", coarse_encoding=None) for gate in gates)
@@ -365,10 +366,11 @@ class Replica:
             receipt=compute_blob_ref(receipt_data),
             ledger=compute_blob_ref(ledger_data),
             has_exact_ledger=True,
-            height=1 + (parent.height if parent and is_same_epoch else graph.get_max_height()),
+            height=(parent.height if parent and is_same_epoch else graph.get_max_height()) + (not group_start),
             weights_parent=origin.weights_source if origin else 0,
             replaces=patch_base.number if patch_base and is_other_lineage else base.state.release.released,
             has_superset_ledger=bool(origin and (origin.has_superset_ledger or not origin.has_exact_ledger)),
+            group_start=group_start,
             provenance=successor.provenance or (patch_base.provenance if patch_base else Provenance()),
         )
         record = ReleaseRecord(

@@ -11,7 +11,7 @@ from cellcascade.core.policy.state import CoreState
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.generation.graph import GenerationGraph
-from cellcascade.generation.manifest import Manifest, Signed
+from cellcascade.generation.manifest import FLEET_FORMAT, Manifest, Signed
 from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.watermarked_file import Freshness
 
@@ -111,6 +111,17 @@ class Snapshot:
         pending = self.state.release.pending_folds
         newest = {self.manifests[number].lineage: number for number in self.state.retained if number not in pending}
         return [newest[lineage] for number in pending if (lineage := self.manifests[number].lineage) in newest]
+
+    def can_group_folds(self) -> bool:
+        """Hubs of release 0.5.0 count each fold of a group as a generation."""
+        return self.state.release.fleet_format >= FLEET_FORMAT
+
+    def find_open_group(self) -> int:
+        """Return the `group_start` for a fold of a replaced lineage: 0 unless the head is such a fold too."""
+        head, released = self.head, self.released
+        if head and released and head.kind == "learned" and head.lineage != released.lineage and self.can_group_folds():
+            return head.group_start or head.number
+        return 0
 
     def find_lineage_heads(self) -> dict[int, int]:
         """Return the head of each lineage that has retained weights. A state of version 1 names none."""

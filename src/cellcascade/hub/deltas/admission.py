@@ -25,7 +25,7 @@ from cellcascade.delta.upload import (
     IncarnationList,
 )
 from cellcascade.errors import DECODE_ERRORS, InputError
-from cellcascade.generation.jumps import list_admissible_bases
+from cellcascade.generation.jumps import get_group_start, list_admissible_bases
 from cellcascade.generation.view import GenerationView
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
@@ -70,10 +70,11 @@ def compute_max_age(base_generation: int, head: int, view: GenerationView) -> in
 def find_refusal_reason(base_generation: int, head: int, view: GenerationView, period_s: float) -> RefusalReason | None:
     """Return why a new delta on `base_generation` is refused, or None. Raise RetryLaterError if that is uncertain."""
     own_head, graph = view.get_head(), view.build_graph()
-    admissible = list_admissible_bases(own_head, view.get_jumps())
+    admissible = list_admissible_bases(own_head, view.get_jumps(), graph.manifests)
     later = [number for number in admissible if number > base_generation]
     # Heights would overstate the age, because they also count the generations that an excluded hub has returned.
-    own_age = len({*later, *(number for number in graph.manifests if base_generation < number <= own_head)})
+    known = (number for number in graph.manifests if base_generation < number <= own_head)
+    own_age = len({get_group_start(number, graph.manifests) for number in (*later, *known)})
     if base_generation <= own_head:
         min_age = own_age + 1 if head > own_head else own_age
         if min_age > MAX_STALENESS or base_generation not in admissible:
@@ -99,7 +100,7 @@ def find_undone_reason(base_generation: int, view: GenerationView) -> RefusalRea
 
     A refusal is final even if the hub loses its verdicts, so a repeated offer is judged by every head since its base.
     """
-    admissible = list_admissible_bases(view.get_head(), view.get_jumps())
+    admissible = list_admissible_bases(view.get_head(), view.get_jumps(), view.build_graph().manifests)
     later = [item for item in map(view.get_manifest, admissible) if item and item.number > base_generation]
     base = view.get_manifest(base_generation)
     assert base, "find_refusal_reason admitted a delta without its base manifest"

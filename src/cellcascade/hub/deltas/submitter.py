@@ -25,6 +25,7 @@ from cellcascade.delta.messages import (
 )
 from cellcascade.delta.records import Delta, DeltaId, Refusal
 from cellcascade.delta.upload import DeltaHeader
+from cellcascade.generation.jumps import list_admissible_bases
 from cellcascade.generation.view import GenerationView
 from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.deltas.replica import DeltaReplica
@@ -139,6 +140,7 @@ class DeltaSubmitter:
         verdicts.raise_horizon(status.horizon)
         self._replica.min_base_generation = status.min_base_generation
         max_horizon = head - self._context.fleet.deltas.verdict_retention_generations
+        max_horizon = min([max_horizon, *list_admissible_bases(head, (), self._view.build_graph().manifests)])
         if status.awaited_tower_ids == []:
             verdicts.lower_first_head(0)
             self._replica.unretained_base = lost_base

@@ -296,7 +296,7 @@ class GenerationInstaller:
         if (inputs := (state.release.head, numbers, unreadable)) == self._last_collection:
             return
         head = state.release.head
-        kept = numbers.union(list_admissible_bases(head, state.release.jumps))
+        kept = numbers.union(list_admissible_bases(head, state.release.jumps, manifests))
         # The heights of the recent manifests also give the age of a delta whose base precedes a jump of numbers.
         kept.update(sorted(number for number in manifests if number <= head)[-settings.retained_patch_count :])
         # Without its manifest, a peer's superseded generation would count as missing, and be copied again.

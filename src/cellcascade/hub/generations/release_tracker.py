@@ -294,13 +294,19 @@ class ReleaseTracker:
             first = max(1, release.head - self._context.fleet.distribution.retained_patch_count + 1)
             numbers = [*range(first, release.head + 1), *list_release_generations(release)]
             numbers += filter(None, [release.get_shadow()])
-            numbers += list_admissible_bases(release.head, release.jumps)
-            await self._store.fetch_manifests(self._transport, source_id, numbers)
+            requested: set[int] = set()
+            # The manifest of a group's last fold names the generation before the group.
+            while missing := {*numbers, *self._list_admissible_bases(release)} - requested:
+                await self._store.fetch_manifests(self._transport, source_id, missing)
+                requested |= missing
             if self._set_release(release, signed):
                 await self._save_release()
                 if not self._state.max_poll_interval_s:  # A core of 0.4.3 confirms commands by the polls.
                     self._core_poll_requested.set()
         return release
+
+    def _list_admissible_bases(self, release: Release) -> list[int]:
+        return list_admissible_bases(release.head, release.jumps, self._store.manifests)
 
     def _get_newest_release(self) -> tuple[Release | None, Signed | None]:
         if self._initial_release and self._is_newer(self._initial_release[0]):

@@ -46,6 +46,9 @@ class Archive:
         spec = decode_spec(self.read_blob(spec_ref))
         return assemble_model(spec, {ref: self.read_blob(ref) for ref in spec.list_blobs()})
 
+    def find_manifest(self, number: int) -> Manifest | None:
+        return self.manifests.get(number)
+
     def find_source(self, manifest: Manifest) -> Manifest | None:
         """Return the generation that `manifest` restores, or the newest of its lineage to which its patches apply."""
         if manifest.restores:

@@ -128,6 +128,8 @@ class DeltaChecker:
     def check_staleness(self) -> None:
         """Judge each delta at its first admission. A hub takes it again, at any age, only with an acknowledgement."""
         admissions, jumps = self._group_events("delta_admitted"), self._find_jumps()
+        for number, start in self._find_groups().items():
+            jumps[number] = jumps.get(start, start - 1)
         saves, valid_numbers = self._group_events("delta_saved"), self._list_valid_generations()
         for delta_id, (readmission, *_) in self._group_events("delta_readmitted").items():
             if not any(
@@ -183,6 +185,22 @@ class DeltaChecker:
             for last, first in pairwise(sorted(numbers))
             if first - last > PROMISED_MAX_STALENESS and first > BLOCK_SIZE
         }
+
+    def _find_groups(self) -> dict[int, int]:
+        """Return the start of each generation that shares the height of the folds before it.
+
+        A manifest's claim counts only if all of them are folds of different lineages, and no tower has run one.
+        """
+        index, groups = self._history.index, {}
+        served = {event.generation for event in index.get_events("generation_activated")}
+        for number in {event.generation for event in index.get_events("commit_started")}:
+            if (manifest := self._history.archive.find_manifest(number)) and manifest.group_start:
+                numbers = range(manifest.group_start, number + 1)
+                members = filter(None, map(self._history.archive.find_manifest, numbers))
+                lineages = {item.lineage for item in members if item.kind == "learned" and item.number not in served}
+                if len(lineages) == len(numbers):
+                    groups[number] = manifest.group_start
+        return groups
 
     def _is_justified(self, refusal: Event) -> bool:
         """Compare the reason with the generations so far. The lab's towers send no invalid delta."""

@@ -41,7 +41,6 @@ class SimulationChecker:
         self.served_generations: dict[str, int] = {}
         """The newest generation that each tower's or hub machine's current process serves."""
         self._loop, self._nodes = network.loop, network.nodes
-        self._base_generations: dict[str, int] = {}
         self._erased_ids: set[str] = set()
         """The deltas whose payload or acknowledgement a fault has erased from their tower."""
         self._destroyed_ids: set[str] = set()
@@ -104,8 +103,6 @@ class SimulationChecker:
             case "delta_saved":
                 self.saved_ids.add(event["delta_id"])
                 self._destroyed_ids.discard(event["delta_id"])
-            case "delta_admitted":
-                self._base_generations[event["delta_id"]] = event["base_generation"]
             case "disk_damaged" if node_id in self._history.fleet.towers_by_id:  # The event precedes the damage.
                 self._loop.call_soon(self._record_erased_files, node_id, dict(self._nodes[node_id].disk.files))
             case "machine_destroyed":
@@ -166,11 +163,6 @@ class SimulationChecker:
         paths = (name.rpartition("/") for name, data in old_files.items() if files.get(name) != data)
         self._erased_ids.update(name for directory, _, name in paths if directory in ("outbox", "acknowledgements"))
         self._uncopied_ids |= self._destroyed_ids & self._erased_ids
-
-    def count_unfolded_lineages(self) -> int:
-        """Return the number of lineages with an admitted delta that has yet to be folded."""
-        delta_ids = self._base_generations.keys() - self.folded_ids - self.refused_ids
-        return len({self.archive.get_lineage(self._base_generations[delta_id]) for delta_id in delta_ids})
 
     def count_archived_deltas(self) -> int:
         """Return the number of deltas that are only in archived branches beyond `release.retained_branches`."""

@@ -74,9 +74,10 @@ class SimulatedArchive(Archive):
         self.state = state
         return state.release.head
 
-    def get_lineage(self, number: int) -> int:
-        """Return the lineage of the last proposal of generation `number`, or 0 if there is none."""
-        return next((item.lineage for item in reversed(self._proposals.values()) if item.number == number), 0)
+    def find_manifest(self, number: int) -> Manifest | None:
+        """For a generation that the core has lost, return its last proposal."""
+        proposals = (item for item in reversed(self._proposals.values()) if item.number == number)
+        return self.manifests.get(number) or next(proposals, None)
 
     def _read_file(self, name: str, sha256: str) -> memoryview:
         sources = (self._blobs, *(node.archive.files for node in self._nodes.values()))

@@ -144,8 +144,7 @@ class Simulation:
             )
             deletion = asyncio.create_task(self._delete_unreadable_deltas())
             promotions = [asyncio.create_task(self._rollouts.end_holds())] if self._has_rollouts else []
-            period_count = 3 + self._checker.count_unfolded_lineages()  # A period folds one replaced lineage.
-            timeout_s = CONVERGENCE_LIMIT_S + period_count * self._plan.period_s
+            timeout_s = CONVERGENCE_LIMIT_S + 3 * self._plan.period_s
             await self._wait_until_empty(self._list_unfinished_work, timeout_s)
             archive_task.cancel()
             table_deletion.cancel()

@@ -20,6 +20,7 @@ class RecoveryRecord(msgspec.Struct, frozen=True, kw_only=True, array_like=True)
     suspect_ancestors: tuple[tuple[int, int], ...] = ()
     released_generations: tuple[int, ...] = ()
     lost_generations: tuple[int, ...] = ()
+    refuted_imports: tuple[int, ...] = ()
     """See the fields of the same names in the core's state."""
 
     def list_generations(self) -> list[int]:

@@ -142,11 +142,12 @@ async def test_towers_can_refute_a_suspicion_again_whose_result_is_lost(core, me
     assert not core.get_snapshot().state.suspect_ancestors
 
 
+@pytest.mark.parametrize("medium", ["old_disk", "backup"])
 @run_on_core(run_simulated_hub)
-async def test_old_disk_does_not_return_the_refuted_suspicion_of_an_unused_import(core):
+async def test_refuted_suspicion_of_an_unused_import_does_not_return(core, medium):
     await publish_unvalidated(core, pair := build_pair(1))
     await fold_samples(core, build_delta(0, 2, tower_id="t0", rows=select_contradicting_rows(pair)))
-    restore_state = await save_state(core, "old_disk")
+    restore_state = await save_state(core, medium)
     await refute_suspicion(core)
     await leave_import(core)
 

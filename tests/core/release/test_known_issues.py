@@ -9,16 +9,8 @@ from cellcascade.generation.operator_messages import PublishRequest
 from cellcascade.generation.rollout import build_tower_set
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from tests.cascade import create_manifest, create_pair
-from tests.core.recovery.test_lost_suspicion import (
-    fold_samples,
-    leave_import,
-    publish_unvalidated,
-    refute_suspicion,
-    save_state,
-    select_contradicting_rows,
-)
 from tests.core.release.test_waves import HELD_IN_WEST, publish_import, run_on_regions, wait_for_hold
-from tests.core.support import build_batch, build_delta, build_pair
+from tests.core.support import build_batch, build_delta
 from tests.core.virtual_core import PERIOD_S, run_on_core
 
 
@@ -38,18 +30,6 @@ def test_fleets_that_began_without_a_token_get_different_ones():
     replaced = create_manifest(1, create_pair(1))
     requests = [PublishRequest(key * 16, replaced.tower.spec, replaced.hub.spec, (), False, False) for key in "ab"]
     assert len({derive_provenance(item, replaced, 2, has_same_schema=True).fleet_token for item in requests}) == 2
-
-
-@expect_failure("a release lists suspicions, but not their refutations")
-@run_on_core(run_simulated_hub)
-async def test_backup_does_not_return_a_suspicion_that_a_lost_core_had_refuted(core):
-    await publish_unvalidated(core, pair := build_pair(1))
-    await fold_samples(core, build_delta(0, 2, tower_id="t0", rows=select_contradicting_rows(pair)))
-    restore_state = await save_state(core, "backup")
-    await refute_suspicion(core)
-    await leave_import(core)
-    await restore_state()
-    assert not core.get_snapshot().state.suspect_ancestors
 
 
 @expect_failure("a generation for the other towers would have a higher number than the held one")

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cellcascade.core.folding.batch_intake import BatchIntake
 from cellcascade.core.policy.state import CoreState
-from cellcascade.core.policy.verdicts import extend_suspects
+from cellcascade.core.policy.verdicts import extend_suspects, select_refuted_imports
 from cellcascade.core.release.rollback import commit_rollback, interrupt_later_import
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
@@ -143,6 +143,7 @@ class DeferredValidator:
 
     async def _reject_import(self, base: Snapshot, number: int, reason: str) -> None:
         baseline, state = base.state.unvalidated_imports[number], _remove_import(base.state, number)
+        state = replace(state, refuted_imports=base.state.refuted_imports)  # A failure is no refutation.
         if baseline is not None and number > state.release.released:  # The released generation has its own checks.
             baseline = state.release.released
         elif baseline in state.failed_ancestors:
@@ -213,6 +214,7 @@ def _replace_suspects(state: CoreState, suspects: dict[int, int]) -> CoreState:
     """Return `state` with `suspects`, and with the rollback target that follows from them."""
     if suspects == state.suspect_ancestors:
         return state
-    state = replace(state, suspect_ancestors=suspects)
+    refuted = select_refuted_imports((*state.refuted_imports, *state.suspect_ancestors.values()), suspects)
+    state = replace(state, suspect_ancestors=suspects, refuted_imports=refuted)
     target = state.select_healthiest(state.released_generations[:-1])
     return state if target in (None, state.release.rollback_target) else state.update_release(rollback_target=target)

@@ -134,6 +134,8 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
     """Newest first."""
     covered_archived_tips: tuple[int, ...] = ()
     """Those of `release.archived_tips` whose deltas `ledger` lists. A recovery reads the others from the archives."""
+    refuted_imports: tuple[int, ...] = ()
+    """The newest imports whose suspicion towers have refuted. An old disk or a backup may list them as suspect."""
 
     @property
     def next_generation(self) -> int:
@@ -285,6 +287,7 @@ class CoreState(msgspec.Struct, frozen=True, kw_only=True):
             interrupted_baseline=self.interrupted_baseline,
             released_generations=self.released_generations[-RELEASED_HISTORY_COUNT:],
             lost_generations=self.lost_generations,
+            refuted_imports=self.refuted_imports,
         )
 
     def select_failed_imports(self, ancestors: Mapping[int, int]) -> dict[int, int]:

@@ -1,10 +1,10 @@
 """Completes a state for its commit: derives verdicts and the release. This module does no I/O."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
-from cellcascade.core.policy.state import STATE_FORMAT_VERSION, CoreState
+from cellcascade.core.policy.state import RELEASED_SUSPECT_COUNT, STATE_FORMAT_VERSION, CoreState
 from cellcascade.generation.graph import GenerationGraph
 from cellcascade.generation.history import WaveRecord
 from cellcascade.generation.manifest import Manifest
@@ -21,6 +21,11 @@ def derive_verdicts(state: CoreState, graph: GenerationGraph) -> CoreState:
     if state.release.head and state.release.recovery != state.build_recovery_record(state.release):
         state = state.update_release()
     return replace(state, format_version=STATE_FORMAT_VERSION)
+
+
+def select_refuted_imports(imports: Iterable[int], suspects: Mapping[int, int]) -> tuple[int, ...]:
+    """Return the newest of `imports` that are not among the values of `suspects`."""
+    return tuple(sorted(set(imports).difference(suspects.values()))[-RELEASED_SUSPECT_COUNT:])
 
 
 def extend_suspects(suspects: Mapping[int, int], manifests: Mapping[int, Manifest]) -> dict[int, int]:

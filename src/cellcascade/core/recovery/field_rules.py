@@ -36,7 +36,8 @@ RELEASE_RULES = _declare_rules(
 )
 STATE_RULES = _declare_rules(
     command="paused validation_rows",
-    merged="release history failed_ancestors suspect_ancestors inactive_validations released_generations requests",
+    merged="""release history failed_ancestors suspect_ancestors refuted_imports inactive_validations
+        released_generations requests""",
     newest="trial_baseline unvalidated_imports interrupted_import interrupted_baseline lost_generations",
     adopted="retained recovered lineage_heads inexact_tips ledger covered_archived_tips",
     epoch="min_generation promise unread_hub_ids recovered_release recovered_until",

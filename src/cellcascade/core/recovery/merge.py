@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cellcascade.core.policy.branches import MAX_ARCHIVED_TIP_COUNT
 from cellcascade.core.policy.state import RELEASED_SUSPECT_COUNT, CoreState
-from cellcascade.core.policy.verdicts import extend_suspects
+from cellcascade.core.policy.verdicts import extend_suspects, select_refuted_imports
 from cellcascade.core.recovery.field_rules import RELEASE_RULES, STATE_RULES, Rule, select_fields
 from cellcascade.generation import commands
 from cellcascade.generation.graph import GenerationGraph
@@ -41,6 +41,7 @@ def expand_release(release: Release) -> CoreState:
         interrupted_import=recovery.interrupted_import,
         interrupted_baseline=recovery.interrupted_baseline,
         lost_generations=recovery.lost_generations,
+        refuted_imports=recovery.refuted_imports,
     )
 
 
@@ -59,11 +60,13 @@ def merge_states(own: CoreState, others: Sequence[CoreState], newest: CoreState,
     earlier.sort(key=lambda state: state.release.sequence)
     release = commands.merge_commands(own.release, [state.release for state in others])
     suspects, failed, inactive = dict[int, int](), dict[int, int](), set(newest.inactive_validations)
+    refuted = {number for state in (*earlier, newest) for number in state.refuted_imports}
     for state in earlier:
-        suspects |= _omit_ended_suspicions(state, newest, graph.manifests)
+        suspects = _omit_refuted(suspects, state) | _omit_ended_suspicions(state, newest, graph.manifests)
         failed |= state.failed_ancestors
         unknown = _list_unknown_validations(state.unvalidated_imports, newest, graph.manifests)
         inactive |= {*state.inactive_validations, *unknown}.difference(newest.released_generations)
+    suspects = extend_suspects(_omit_refuted(suspects, newest) | newest.suspect_ancestors, graph.manifests)
     fields = select_fields(release, RELEASE_RULES, Rule.COMMAND)
     for name, count in MAX_UNITED_COUNTS.items():
         items = {item for state in (own, *others) for item in getattr(state.release, name)}
@@ -74,7 +77,8 @@ def merge_states(own: CoreState, others: Sequence[CoreState], newest: CoreState,
         **select_fields(release, STATE_RULES, Rule.COMMAND),
         history=_merge_records(earlier, newest, graph),
         failed_ancestors=failed | newest.failed_ancestors,
-        suspect_ancestors=extend_suspects(suspects | newest.suspect_ancestors, graph.manifests),
+        suspect_ancestors=suspects,
+        refuted_imports=select_refuted_imports(refuted, suspects),
         inactive_validations=tuple(sorted(inactive)),
     )
 
@@ -124,6 +128,10 @@ def _update_record(
     if known_verdict == "rolled_back" or graph.is_rolled_back(number):
         return replace(record, verdict="rolled_back", earlier_verdict=verdict, reason="after the backup")
     return replace(record, verdict=verdict)
+
+
+def _omit_refuted(suspects: Mapping[int, int], later: CoreState) -> dict[int, int]:
+    return {number: ancestor for number, ancestor in suspects.items() if ancestor not in later.refuted_imports}
 
 
 def _omit_ended_suspicions(state: CoreState, newest: CoreState, manifests: Mapping[int, Manifest]) -> dict[int, int]:

@@ -8,8 +8,23 @@ got `move`. Behind a `Reshape` or the mean of two softmaxes, action costs chose 
 **Fix.** It reads the input of a final softmax or sigmoid through reshapes. It keeps the zeros of a mixture of softmaxes, and of a
 masked `p` in `[1 - p, p]`. Following every product was rejected: the votes of nearest neighbours would become masks.
 
-**Cost.** A class counts as masked if all softmaxes of a mixture underflow, at gaps of about 100. A mask before a sigmoid inside
-`[1 - p, p]`, or in one column of a softmax, is still unknown.
+**Cost.** A class counts as masked if all softmaxes of a mixture underflow, at gaps of about 100.
 
-**Test.** `test_masked_class_is_never_the_action` and `test_mask_of_a_binary_model_prevents_a_fallback_model` in
+## Other nodes after the activation
+
+A mask before a sigmoid inside `[1 - p, p]`, in one column of a softmax, in a mean of sigmoids or in normalized sigmoids was still lost.
+Their zeros prove nothing, because a sigmoid rounds to 0 from a logit of about -18.
+
+| Option | Why not |
+| --- | --- |
+| One more pattern for each form | Each exporter selects a column differently, and a mean of sigmoids has no logit to read |
+| Clip the logits of the activation, so that only a mask gives 0 | It changes normalized sigmoids whose probabilities are all small |
+| **Run the nodes after the activation a second time, on logits that are 0 unless they are masks** | |
+
+A class is masked if both results are below 0.000001, so no probability changes by more.
+
+**Cost.** About ten small nodes, and only if the activation does not directly follow a layer, or that layer has a constant of 1,000 or more.
+Other models, such as scikit-learn's networks, keep their graphs. A stored import gains its masks only when its files are published again.
+
+**Test.** `test_masked_class_is_never_the_action` and the tests of binary models in
 `tests/model/test_served_actions.py`.

@@ -23,6 +23,7 @@ from cellcascade.model.format.files import read_model, read_model_pair, write_mo
 from cellcascade.model.format.rows import select_rows
 from cellcascade.model.format.schema_file import SchemaFile
 from cellcascade.model.onnx.combination import combine_heads
+from cellcascade.model.onnx.graph import parse_graph
 from cellcascade.model.onnx.training import train_graph
 from cellcascade.model.publication import (
     LoadedPair,
@@ -58,6 +59,8 @@ MASKED_OUTPUTS = {
     "reshaped": "logits = Where(is_available, scores, lowest) all = Softmax(logits) handoff = Flatten(all)",
     "ensemble": """logits = Where(is_available, scores, lowest) doubled = Add(logits, logits) first = Softmax(logits)
         second = Softmax(doubled) handoff = Mean(first, second)""",
+    "one versus rest": """logits = Where(is_available, scores, lowest) all = Sigmoid(logits) total = ReduceSum(all, one)
+        handoff = Div(all, total)""",
 }
 
 
@@ -121,10 +124,16 @@ def test_temperature_from_few_rows_raises_no_cost_on_other_rows(tmp_path):
     assert max(measure_cost(item, rows) for item in calibrated) < 1.05 * measure_cost(pair, rows)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/deep-tree-loses-class-weights.md")
-def test_class_weights_of_a_deep_tree_are_measured(tmp_path):
-    pair = import_tree(tmp_path, max_depth=10, class_weight={0: 1, 1: 10})
-    assert calibrate_pair(pair, draw_handoff_rows(4000, seed=0), SETTINGS).gates[0].tower_class_weights
+@pytest.mark.parametrize("max_depth", [7, 10, 12])
+@pytest.mark.parametrize("class_weight", [None, {0: 1, 1: 10}])
+def test_class_weights_of_a_deep_tree_are_measured(tmp_path, max_depth, class_weight):
+    pair = calibrate_pair(import_tree(tmp_path, max_depth, class_weight), draw_handoff_rows(4000, seed=0), SETTINGS)
+    assert bool(pair.gates[0].tower_class_weights) == bool(class_weight)
+
+
+def test_learning_measures_the_class_weights_of_a_deep_tree(tmp_path):
+    fleet = LearningFleet(import_tree(tmp_path, max_depth=10, class_weight={0: 1, 1: 10}))
+    assert fleet.run_period([draw_handoff_rows(256, seed) for seed in range(16)]).gates[0].tower_class_weights
 
 
 def import_masking_pair(directory, form):
@@ -157,30 +166,60 @@ def test_masked_class_is_never_the_action(tmp_path, form):
     assert pair.gates[0].has_masked_classes and not pair.gates[0].fallback
 
 
-@pytest.mark.parametrize(
-    ("column_count", "output"),
-    [
-        (1, "logit = Where(is_available, score, lowest) handoff = Sigmoid(logit)"),
-        (
-            2,
-            "all = Sigmoid(score) p = Where(is_available, all, zero) q = Sub(unit, p) handoff = Concat<axis = 1>(q, p)",
-        ),
-        pytest.param(
-            2,
-            """logit = Where(is_available, score, lowest) p = Sigmoid(logit) q = Sub(unit, p)
-            handoff = Concat<axis = 1>(q, p)""",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sigmoid-hides-mask.md"),
-            id="masked logit in two columns",
-        ),
-    ],
-)
-def test_mask_of_a_binary_model_prevents_a_fallback_model(tmp_path, column_count, output):
-    text = f"""(float[N, 4] x) => (float[N, {column_count}] handoff) <int64[1] first = {{0}}, int64[1] last = {{3}},
-        float lowest = {{-1e9}}, float zero = {{0}}, float unit = {{1}}> {{
-        score = Gather<axis = 1>(x, first) flag = Gather<axis = 1>(x, last) is_available = Less(flag, unit)
-        {output} }}"""
-    (gate,) = attach_fallback_models(import_graph(tmp_path, text), draw_handoff_rows(1000, seed=0)).gates
+COMPLEMENT = "q = Sub(unit, p) handoff = Concat<axis = 1>(q, p)"
+BOTH_LOGITS = "other = Mul(score, zero) both = Concat<axis = 1>(other, logit) all = Softmax(both)"
+BINARY_OUTPUTS = {
+    "sigmoid": (1, "handoff = Sigmoid(logit)"),
+    "masked probability": (2, f"all = Sigmoid(score) p = Where(is_available, all, zero) {COMPLEMENT}"),
+    "sigmoid and complement": (2, f"p = Sigmoid(logit) {COMPLEMENT}"),
+    "softmax column": (1, f"{BOTH_LOGITS} handoff = Gather<axis = 1>(all, one)"),
+    "split softmax": (1, f"{BOTH_LOGITS} q, handoff = Split<axis = 1>(all, sizes)"),
+    "softmax column and complement": (2, f"{BOTH_LOGITS} p = Gather<axis = 1>(all, one) {COMPLEMENT}"),
+    "ensemble": (1, "doubled = Add(logit, logit) a = Sigmoid(logit) b = Sigmoid(doubled) handoff = Mean(a, b)"),
+    "mask in a weight": (
+        2,
+        f"barred = Not(is_available) bit = Cast<to = 1>(barred) "
+        f"inputs = Concat<axis = 1>(score, bit) z = MatMul(inputs, masking) p = Sigmoid(z) {COMPLEMENT}",
+    ),
+}
+
+
+def import_binary_pair(directory, column_count, output, lowest="-1e9"):
+    """The first feature times the weight is the logit. A last feature of 1 or more masks the handoff."""
+    text = f"""(float[N, 4] x) => (float[N, {column_count}] handoff) <int64[1] one = {{1}}, int64[1] last = {{3}},
+        float lowest = {{{lowest}}}, float zero = {{0}}, float unit = {{1}}, float[4, 1] weight = {{1, 0, 0, 0}},
+        float[2, 1] masking = {{1, -1e9}}, int64[2] sizes = {{1, 1}}> {{
+        score = MatMul(x, weight) flag = Gather<axis = 1>(x, last) is_available = Less(flag, unit)
+        logit = Where(is_available, score, lowest) {output} }}"""
+    return import_graph(directory, text)
+
+
+@pytest.mark.parametrize("form", BINARY_OUTPUTS)
+def test_mask_of_a_binary_model_prevents_a_fallback_model(tmp_path, form):
+    pair = import_binary_pair(tmp_path, *BINARY_OUTPUTS[form])
+    (gate,) = attach_fallback_models(pair, draw_handoff_rows(1000, seed=0)).gates
     assert gate.has_masked_classes and not gate.fallback
+
+
+def test_layers_before_an_added_mask_stay_trainable(tmp_path):
+    output = f"penalty = Where(is_available, zero, lowest) z = Add(score, penalty) p = Sigmoid(z) {COMPLEMENT}"
+    tower, rows = import_binary_pair(tmp_path, 2, output).tower, draw_handoff_rows(64, seed=0)
+    assert tower.spec.list_onnx_trainable_names() == ["weight"]
+    update = run_to_completion(compute_update(tower, train_graph, [rows], 0.1))
+    assert np.isfinite(update).all() and update.any()
+
+
+@pytest.mark.parametrize("lowest", ["-1e9", "-inf"])
+@pytest.mark.parametrize("form", [form for form in BINARY_OUTPUTS if form != "masked probability"])
+def test_rounded_probability_of_a_binary_model_is_no_mask(tmp_path, form, lowest):
+    tower = import_binary_pair(tmp_path, *BINARY_OUTPUTS[form], lowest).tower
+    logits = compute_all_logits(tower, np.float32([[-400, 0, 0, 0], [400, 0, 0, 0], [400, 0, 0, 1]]))
+    assert (np.ptp(logits, axis=1) >= 1000).tolist() == [False, False, True] and logits[2].argmax() == 0
+
+
+def test_model_that_cannot_mask_gets_no_nodes_for_masks(tmp_path):
+    tower = import_binary_pair(tmp_path, 2, f"p = Sigmoid(score) {COMPLEMENT}").tower
+    assert "Where" not in {node.op_type for node in parse_graph(tower).graph.node}
 
 
 @pytest.mark.parametrize("temperature", [0.25, 1, 8])

@@ -124,7 +124,7 @@ _RULES_BY_OPERATORS: dict[str, _Rule] = {
     "Cast Dropout Flatten Identity Reshape Squeeze Unsqueeze": (
         lambda call, index, gradient, *masks: gradient.reshape(call.inputs[0].shape)
     ),
-    "Asinh Celu Elu Erf Exp Gelu HardSigmoid HardSwish Mish Neg Selu Sigmoid Softplus Softsign Tanh": partial(
+    "Asinh Celu Elu Erf Exp Gelu HardSigmoid HardSwish Mish Neg Selu Shrink Sigmoid Softplus Softsign Tanh": partial(
         _differentiate_elementwise, 1
     ),
     # The step must not cross the kink or the pole that these have at 0.

@@ -27,6 +27,7 @@ from cellcascade.model.onnx.graph import (
     select_outputs,
 )
 from cellcascade.model.onnx.head_values import get_logits_name
+from cellcascade.model.onnx.masks import add_mask_indicator
 from cellcascade.model.onnx.output_kind import OutputAnalyzer
 from cellcascade.model.onnx.probe import Arrays
 from cellcascade.model.onnx.sensitivity import find_sensitive_tensors
@@ -189,8 +190,10 @@ def _convert_nodes(file: OnnxFile, scope: str, opset_version: int, schema: Schem
     nodes.extend(graph.node)
     del graph.input[len(file.inputs) :]  # `convert_opset` lists the tensors there, which are constants.
     analyzer = OutputAnalyzer(graph)
+    tensors = {scope + name: array for name, array in file.tensors.items()}
     for output in file.outputs:
-        logits = _add_logits(nodes, prefix + output.name, file.probe.outputs[output.name].shape[1:], output, analyzer)
+        row_shape = file.probe.outputs[output.name].shape[1:]
+        logits = _add_logits(nodes, prefix + output.name, row_shape, output, analyzer, tensors)
         if output.has_label_tie_break:
             _add_tie_break(nodes, logits, f"{prefix}{output.label_name}", output)
         nodes[-1].output[0] = get_logits_name(output.head.decision_type)
@@ -233,34 +236,46 @@ def _add_unpacking(nodes: NodeList, name: str, item: InputSpec) -> str:
 
 
 def _add_logits(
-    nodes: NodeList, name: str, row_shape: tuple[int, ...], output: OnnxOutput, analyzer: OutputAnalyzer
+    nodes: NodeList,
+    name: str,
+    row_shape: tuple[int, ...],
+    output: OnnxOutput,
+    analyzer: OutputAnalyzer,
+    tensors: Mapping[str, NDArray[Any]],
 ) -> str:
     """A probability of 0 masks its class after a softmax or a mask. That of a tree or a rounded sigmoid does not."""
     column_count = max(row_shape, default=1)
-    if output.kind == "probabilities" and (logits := analyzer.find_activation_input(name, column_count)):
+    if output.kind == "logits":
+        return _add_class_columns(nodes, name, row_shape, output)
+    if logits := analyzer.find_activation_input(name, column_count):
         return _add_activation_logits(nodes, logits, column_count)
-    has_mask = analyzer.has_probability_mask(name, column_count)
-    name = nodes.add_node("Cast", name, to=TensorProto.FLOAT)
+    values, zero = _add_class_columns(nodes, name, row_shape, output), np.zeros((), np.float32)
+    floor = np.array(min(_MIN_PROBABILITY, _MAX_ADDED_PROBABILITY / output.head.class_count), np.float32)
+    logits = nodes.add_node("Log", nodes.add_node("Add", nodes.add_node("Relu", values), floor))  # 1 - p can be < 0.
+    if not analyzer.has_probability_mask(name, column_count):
+        if (indicator := add_mask_indicator(nodes, name, analyzer, tensors)) is None:
+            return logits
+        values = nodes.add_node("Max", values, _add_class_columns(nodes, indicator, row_shape, output))
+        values = nodes.add_node("Shrink", values, lambd=_MIN_PROBABILITY)
+    return nodes.add_node(
+        "Add", logits, nodes.add_node("Where", nodes.add_node("Equal", values, zero), _MASKED_LOGIT, zero)
+    )
+
+
+def _add_class_columns(nodes: NodeList, name: str, row_shape: tuple[int, ...], output: OnnxOutput) -> str:
+    """Add the values `name` as a float32 matrix with a column for each class."""
+    column_count, name = max(row_shape, default=1), nodes.add_node("Cast", name, to=TensorProto.FLOAT)
     if len(row_shape) != 1:
         name = nodes.add_node("Reshape", name, np.array([-1, column_count]))
-    if output.positive_column is not None:
-        if column_count > 1:
-            name = nodes.add_column_slice(name, output.positive_column, output.positive_column + 1)
-        if output.kind == "probabilities":
-            negative = nodes.add_node("Sub", np.ones((), np.float32), name)
-        else:
-            negative = nodes.add_node("ConstantOfShape", nodes.add_node("Shape", name))  # A logit may be -inf.
-        name = nodes.add_node("Concat", negative, name, axis=1)
-    if output.kind == "logits":
+    if output.positive_column is None:
         return name
-    floor = np.array(min(_MIN_PROBABILITY, _MAX_ADDED_PROBABILITY / output.head.class_count), np.float32)
-    logits = nodes.add_node("Log", nodes.add_node("Add", nodes.add_node("Relu", name), floor))  # 1 - p can be negative.
-    if not has_mask:
-        return logits
-    zero = np.zeros((), np.float32)
-    return nodes.add_node(
-        "Add", logits, nodes.add_node("Where", nodes.add_node("Equal", name, zero), _MASKED_LOGIT, zero)
-    )
+    if column_count > 1:
+        name = nodes.add_column_slice(name, output.positive_column, output.positive_column + 1)
+    if output.kind == "probabilities":
+        negative = nodes.add_node("Sub", np.ones((), np.float32), name)
+    else:
+        negative = nodes.add_node("ConstantOfShape", nodes.add_node("Shape", name))  # A logit may be -inf.
+    return nodes.add_node("Concat", negative, name, axis=1)
 
 
 def _add_activation_logits(nodes: NodeList, name: str, column_count: int) -> str:

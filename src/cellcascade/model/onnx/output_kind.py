@@ -1,13 +1,16 @@
 """Infers from a graph's operators whether an output holds logits or probabilities."""
 
 import functools
-from typing import Literal, NamedTuple
+from collections.abc import Mapping
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 import onnx
+from numpy.typing import NDArray
 from onnx import numpy_helper
 
 from cellcascade.model.onnx.graph import get_attributes
+from cellcascade.model.serving.heads import MIN_MASKED_LOGIT_GAP
 
 OutputKind = Literal["logits", "probabilities"]
 
@@ -24,6 +27,7 @@ _SELECTION_OPERATORS = (
 """Their output has the kind of their first input."""
 _COMBINATION_OPERATORS = ("Concat", "Add", "Sub", "Mul", "Div", "Sum", "Mean", "Where")
 _CONSTANT_OPERATORS = ("Constant", "ConstantOfShape")
+_LAYER_OPERATORS = ("MatMul", "Gemm", "Conv", *_CLASSIFIER_OPERATORS, *_REGRESSOR_OPERATORS)
 
 
 class DeclaredKind(NamedTuple):
@@ -64,6 +68,23 @@ class OutputAnalyzer:
         is_product = node.op_type == "Where" or (node.op_type == "Mul" and len(self._list_operands(node)) == 2)
         # The complement of a single column is 0 wherever that column rounds to 1.
         return is_product or (column_count > 1 and self._has_only_softmaxes(name))
+
+    def get_probability_node(self, name: str) -> onnx.NodeProto | None:
+        """Return the producer of `name` if it is a sigmoid or a softmax, or if it selects or combines values."""
+        node = self._find_producer(name, ())
+        return node if node.op_type in ("Sigmoid", "Softmax", *_SELECTION_OPERATORS, *_COMBINATION_OPERATORS) else None
+
+    def can_mask_logits(self, name: str, tensors: Mapping[str, NDArray[Any]]) -> bool:
+        """False if the logits `name` come from one layer, and no constant in it or after it has the size of a mask."""
+        node = self._find_producer(name, _SELECTION_OPERATORS)
+        for source in (self._find_producer(item, _RESHAPE_OPERATORS) for item in node.input):
+            value = get_attributes(source).get("value") if source.op_type == "Constant" else None
+            array = tensors.get(source.output[0]) if value is None else numpy_helper.to_array(value)
+            if array is not None and np.abs(array).max(initial=0) >= MIN_MASKED_LOGIT_GAP:
+                return True
+        if node.op_type in ("Add", "Sub", "Mul", "Div", "Neg") and len(operands := self._list_operands(node)) == 1:
+            return self.can_mask_logits(operands[0], tensors)
+        return node.op_type not in _LAYER_OPERATORS
 
     def is_log_probability(self, name: str) -> bool:
         """The logarithm of a quotient is taken for log odds."""

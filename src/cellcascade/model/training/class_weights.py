@@ -5,7 +5,7 @@ thresholds as action costs would. Training on unweighted outcomes would move the
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,6 +24,11 @@ _MAX_LOG_WEIGHT = 12.0
 _MIN_STANDARD_ERRORS = 3.5
 _PRIOR_PRECISION = 0.1  # Keeps the fit finite for separable rows, and for a class without rows.
 _MIN_LOGIT = -16.0
+_SATURATED_LOGIT = -10.0
+"""A class that a tree's leaf lacks has -13.8, plus what an adapter has learned."""
+_MIN_OVERFITTED_SHARE = 0.1
+"""Of saturated rows."""
+_OVERFITTED_SLOPE_FACTOR = 0.5
 _ITERATION_COUNT = 25
 
 Doubles = NDArray[np.float64]
@@ -68,10 +73,13 @@ def measure_class_weights(
     if not len(labels):
         return expected
     logits = np.maximum(logits[mask] - logits[mask].max(axis=1, keepdims=True), _MIN_LOGIT)
-    slope, shift, loss = _fit_shift(logits, labels, None)
-    constant_loss = -np.log(np.bincount(labels)[labels] / len(labels)).sum()
-    temperature = gate.hub_temperature if for_hub else gate.tower_temperature
-    if slope * temperature < min_slope or loss > (1 - _MIN_EXPLAINED_LOSS_SHARE) * constant_loss:
+    min_slope /= gate.hub_temperature if for_hub else gate.tower_temperature
+    for fitted_logits, fitted_labels, slope_factor in _iterate_row_sets(logits, labels):
+        slope, shift, loss = _fit_shift(fitted_logits, fitted_labels, None)
+        constant_loss = -np.log(np.bincount(fitted_labels)[fitted_labels] / len(fitted_labels)).sum()
+        if slope >= slope_factor * min_slope and loss <= (1 - _MIN_EXPLAINED_LOSS_SHARE) * constant_loss:
+            break
+    else:
         return expected
     log_weights = _limit_shift(shift, logits, labels)
 
@@ -80,7 +88,7 @@ def measure_class_weights(
         logs = np.log(weights) - np.log(weights).mean() if weights else np.zeros(class_count)
         if np.ptp(log_weights - logs) < math.log(_MIN_WEIGHT_RATIO) * max(slope, 1):
             return True
-        statistic = 2 * (_fit_shift(logits, labels, logs + shift - log_weights)[2] - loss)
+        statistic = 2 * (_fit_shift(fitted_logits, fitted_labels, logs + shift - log_weights)[2] - loss)
         return statistic < (math.sqrt(class_count - 1) - 1 + _MIN_STANDARD_ERRORS) ** 2
 
     is_shifted = not is_consistent(())
@@ -94,6 +102,19 @@ def measure_class_weights(
 def count_minority_rows(rows: LabelledRows, decision_type: DecisionType) -> int:
     counts = np.bincount(rows.labels[rows.decision_types == decision_type], minlength=1)
     return int(counts.sum() - counts.max())
+
+
+def _iterate_row_sets(logits: Doubles, labels: NDArray[np.uint8]) -> Iterator[tuple[Doubles, NDArray[np.uint8], float]]:
+    """Yield all rows, and then those that are not saturated, each with a factor for the minimum slope.
+
+    No class weight changes a pure leaf of a deep tree, but the errors of such leaves dominate a fit to all rows.
+    The other leaves of that tree are overfitted too, so a lower slope does not show that it is outdated.
+    """
+    yield logits, labels, 1.0
+    is_possible = logits > _SATURATED_LOGIT
+    mask = is_possible[np.arange(len(labels)), labels] & (is_possible.sum(axis=1) > 1)
+    if mask.any() and not mask.all():
+        yield logits[mask], labels[mask], _OVERFITTED_SLOPE_FACTOR if mask.mean() < 1 - _MIN_OVERFITTED_SHARE else 1.0
 
 
 def _limit_shift(shift: Doubles, logits: Doubles, labels: NDArray[np.uint8]) -> Doubles:

@@ -9,8 +9,10 @@ and nothing validated the import again.
 **Fix.** `restore` omits the suspicion if the core has kept a generation of the import, and lists the import as neither suspect nor awaiting a validation.
 If the core has lost the refutation, a rollback to the import [resumes its validation](old-disk-forgets-rejection.md).
 
-**Cost.** In that second case the import is `unverified` until it is restored and validated again. A release also omits a suspicion whose generations have expired,
-so a missing entry proves no refutation. It does if one core wrote both states, which their equal epoch shows, and the list is not full. The merge now uses that,
-so the suspicion returns only if a recovery lies between the two.
+A release also omits a suspicion whose generations have expired, so a missing entry proves no refutation, unless one core wrote both states.
+After a recovery, the suspicion therefore still returned. The state and the release now list the newest 32 refuted imports, and the merge drops
+the suspicions that a later state lists there. A new suspicion of the import removes its entry, and a rejection adds none.
+
+**Cost.** Up to 160 bytes per release. A refutation by 0.5.0 is not listed.
 
 **Tests.** The last three in `tests/core/recovery/test_lost_suspicion.py`.

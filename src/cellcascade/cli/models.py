@@ -18,6 +18,7 @@ from cellcascade.cli.options import (
     JsonOption,
     call_core,
     print_result,
+    read_deployment_id,
 )
 from cellcascade.cli.tables import remove_control_characters
 from cellcascade.errors import InputError
@@ -222,7 +223,9 @@ def publish_models(
         progress.update(task, description="Timing the models")
         kept = {role: model.kept for role, model in loaded.models.items()}
         hardware = select_pair_hardware(settings, pair, rows, tower_precision, hub_precision, hub_device, kept)
-        sources = released.list_part_sources(loaded, allow_stale_export=allow_stale_export)
+        sources = released.list_part_sources(
+            loaded, read_deployment_id(fleet, credentials), allow_stale_export=allow_stale_export
+        )
         pair = ModelPair(hardware.tower.model, hardware.hub.model, pair.gates)
 
         def show_upload(sent_bytes: int, total_bytes: int) -> None:
@@ -332,7 +335,8 @@ def export_models(
         progress.add_task("Downloading", total=None)
         manifest = call_core(fleet, credentials, lambda client: client.fetch_manifest(generation))
         pair = call_core(fleet, credentials, lambda client: client.fetch_pair(manifest))
-        tower_path, hub_path = write_model_pair(pair, output_directory, file_format, describe_export_source(manifest))
+        source = describe_export_source(manifest, read_deployment_id(fleet, credentials))
+        tower_path, hub_path = write_model_pair(pair, output_directory, file_format, source)
     print_result(
         as_json,
         {"tower": str(tower_path), "hub": str(hub_path), "generation": manifest.number},

@@ -13,6 +13,7 @@ import typer
 from cellcascade.admin import CREDENTIALS_DIRECTORY, DEFAULT_OPERATOR_ID
 from cellcascade.config.fleet import Fleet, load_fleet_without_towers
 from cellcascade.link.identity.credentials import Credentials, load_credentials
+from cellcascade.link.identity.keyring import get_deployment_id
 from cellcascade.link.rpc import UnreachableError
 
 if TYPE_CHECKING:
@@ -50,7 +51,7 @@ def print_result(as_json: bool, value: object, text: str) -> None:
 @contextmanager
 def open_operator_credentials(fleet: Fleet, fleet_path: Path, directory: Path | None) -> Iterator[Credentials]:
     """Name the credentials in an error of TLS, because an operator's copy of `fleet` may lack a retirement too."""
-    credentials = load_credentials(directory or fleet_path.parent / CREDENTIALS_DIRECTORY / DEFAULT_OPERATOR_ID)
+    credentials = _load_operator_credentials(fleet_path, directory)
     credentials.check_certificate(fleet)
     try:
         yield credentials
@@ -62,6 +63,14 @@ def open_operator_credentials(fleet: Fleet, fleet_path: Path, directory: Path | 
             "`fleet rotate ca` or belong to another deployment; if so, get them again. If the node itself was restored "
             "from before that rotation, copy credentials/ID from the deployment directory to it, ca.pem included"
         ) from error
+
+
+def read_deployment_id(fleet_path: Path, credentials_directory: Path | None) -> str:
+    return get_deployment_id(_load_operator_credentials(fleet_path, credentials_directory).keyring.verify_keys)
+
+
+def _load_operator_credentials(fleet_path: Path, directory: Path | None) -> Credentials:
+    return load_credentials(directory or fleet_path.parent / CREDENTIALS_DIRECTORY / DEFAULT_OPERATOR_ID)
 
 
 def call_core(

@@ -32,11 +32,13 @@ class ReleasedGeneration:
         spec_ref = (self.manifest.hub if role == "hub" else self.manifest.tower).spec
         return self._call_core(lambda client: client.fetch_model(spec_ref)), self.manifest.gates
 
-    def list_part_sources(self, loaded: LoadedPair, *, allow_stale_export: bool) -> tuple[PartSource, ...]:
+    def list_part_sources(
+        self, loaded: LoadedPair, deployment_id: str, *, allow_stale_export: bool
+    ) -> tuple[PartSource, ...]:
         """Return the parts that derive from a generation of this fleet. The core checks that each is still current."""
         if self.manifest is None:
             return ()
-        released, sources = describe_export_source(self.manifest), []
+        released, sources = describe_export_source(self.manifest, deployment_id), []
         is_partial = any(model.kept_types for model in loaded.models.values())
 
         def add_source(part: str, source: ExportSource, *, is_kept: bool) -> None:
@@ -46,7 +48,7 @@ class ReleasedGeneration:
             for decision_type in model.kept_types:
                 add_source(f"{role} {decision_type.label}", released, is_kept=True)
             for decision_type, source in model.export_sources.items():
-                if source.fleet_token == released.fleet_token and not allow_stale_export:
+                if source.has_same_fleet(released) and not allow_stale_export:
                     add_source(f"{role} {decision_type.label}", source, is_kept=False)
                     if not is_partial:
                         add_source(SCHEMA_PART, source, is_kept=False)
@@ -55,6 +57,8 @@ class ReleasedGeneration:
         return tuple(sorted(dict.fromkeys(sources), key=lambda source: source.part == SCHEMA_PART))
 
 
-def describe_export_source(manifest: Manifest) -> ExportSource:
+def describe_export_source(manifest: Manifest, deployment_id: str) -> ExportSource:
     provenance = manifest.provenance
-    return ExportSource(provenance.fleet_token, manifest.number, provenance.get_origins(manifest.lineage))
+    return ExportSource(
+        provenance.fleet_token, manifest.number, provenance.get_origins(manifest.lineage), deployment_id
+    )

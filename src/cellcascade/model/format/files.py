@@ -35,6 +35,11 @@ class ExportSource(msgspec.Struct, frozen=True):
     fleet_token: str
     generation: int
     origins: dict[str, int]
+    deployment_id: str = ""
+    """Empty up to release 0.5. It distinguishes the fleets that began earlier, whose tokens are all empty."""
+
+    def has_same_fleet(self, other: "ExportSource") -> bool:
+        return self.fleet_token == other.fleet_token and self.deployment_id in ("", other.deployment_id)
 
 
 class KeptModel(NamedTuple):

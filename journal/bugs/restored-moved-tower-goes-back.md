@@ -57,4 +57,11 @@ A tower with a `watermark_directory` that is not restored has its own bound.
 
 A model showed the open case on daemons with `fleet push --force`. That option now skips the record only for a tower with a `watermark_directory`, or one of whose hubs the
 operator has declared destroyed. Any other move that no hub can record is refused, so such a tower cannot move while fewer than half of the hubs are connected.
+
+That still trusted the tower's watermark, which an older image does not read, and which a replaced machine has lost. The former hub then vouched for the old generation.
+A hub without the core now gives no record to a tower whose entry has a `watermark_directory`. That is the first option above, for exactly the towers that can be forced,
+and they need no record while they keep their watermark. The home hub must know that entry, so a push adds one only while two of its machines are connected.
+
+**Cost.** A tower whose watermark is lost, or on an imaged file system, needs the core after a reboot, where its two hubs sufficed. Hubs of 0.5.0 still vouch.
+
 A copied file passes no command that could refuse it, and the three options above remain its only remedies.

@@ -503,6 +503,18 @@ async def test_tower_that_a_held_wave_would_contain_by_chance_is_not_added(core)
     assert core.get_fleet().towers_by_id.keys() == {"tower-1", "tower-2", "added"}
 
 
+@pytest.mark.parametrize("cause", ["no core site leads", "the core is recovering"])
+async def test_tower_is_not_added_while_a_hold_cannot_be_ruled_out(core, monkeypatch, cause):
+    if cause == "no core site leads":
+        monkeypatch.setattr(CoreClient, "get_status", mock.AsyncMock(side_effect=UnreachableError("no leader")))
+    else:
+        core.status = replace(core.status, suspension="awaiting the hubs")
+    await core.push()
+
+    with pytest.raises(InputError, match=f"added cannot be added, because {cause}"):
+        await core.push(lambda deployment: deployment.add_tower("added", "hub-1"))
+
+
 async def test_only_the_core_gets_labels_and_a_pull_of_newer_hub_settings_keeps_them(core):
     old = core.copy_directory("old")
     await core.push(lambda deployment: deployment.change_towers({"tower-1": {"labels": {"region": "west"}}}))

@@ -113,6 +113,13 @@ async def test_a_move_that_no_hub_can_record_is_refused_unless_it_is_forced_and_
         assert get_placement(fleet, "mobile", "mobile") == ("west" if has_watermark else "east", None)
 
 
+async def test_a_watermark_that_the_home_hub_would_miss_is_refused(tmp_path):
+    async with run_fleet(tmp_path, standby_hub="west") as fleet:
+        await leave_one_machine(fleet)
+        with pytest.raises(InputError, match="mobile can get a watermark_directory only while two machines"):
+            await fleet.push(lambda deployment: deployment.change_towers({"mobile": {"watermark_directory": "/nvram"}}))
+
+
 @pytest.mark.parametrize(
     ("settings", "expected_placement"),
     [({"hub": "north", "standby_hub": False}, ("north", None)), ({"standby_hub": "north"}, ("east", "north"))],

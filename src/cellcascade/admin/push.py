@@ -1,7 +1,6 @@
 """Sends a deployment's settings down the tree, follows their progress, and reverts them if they cut nodes off."""
 
 import asyncio
-import contextlib
 import secrets
 import time
 from collections import Counter
@@ -117,6 +116,7 @@ class Push:
         self._forced_ids = self._list_forceable_ids(previous) if force else set()
         await self._check_moves(previous, leaving_ids)
         await self._check_added_towers(previous)
+        self._check_added_watermarks(previous)
         if leaving_ids:  # After the checks, because it changes the core's set of hubs.
             await self._confirm_removal(leaving_ids)
         deployment.revoke_removed_nodes(previous)
@@ -431,17 +431,38 @@ class Push:
         )
 
     async def _check_added_towers(self, previous: Fleet) -> None:
-        """A rollout's `TowerSet` may contain a new tower by chance. A push must also work while no site leads."""
+        """A rollout's `TowerSet` may contain a new tower by chance. Any other push also works while no site leads."""
         if added_ids := self._deployment.fleet.towers_by_id.keys() - previous.towers_by_id.keys():
-            release = None
-            with contextlib.suppress(CallError):
-                release = (await CoreClient(self._deployment.fleet, self._transport).get_status()).release
+            consequence = f"{format_list(sorted(added_ids))} cannot be added"
+            try:
+                release = await self._read_current_release(consequence)
+            except CallError as error:
+                raise InputError(
+                    f"{consequence}, because no core site leads to rule out a held import ({error}). Try again later"
+                ) from error
             rollout = release.rollout if release and not release.get_shadow() else None
             if rollout and (tower_ids := [key for key in added_ids if key in rollout.towers]):
                 raise InputError(
                     f"{format_list(tower_ids)} would join the waves of generation {rollout.generation}; "
                     "add them after its `promote` or `rollback`, or under other IDs"
                 )
+
+    def _check_added_watermarks(self, previous: Fleet) -> None:
+        """A later --force relies on the hubs' knowledge of a tower's watermark: they then vouch only with the core."""
+        fleet = self._deployment.fleet
+        absent_ids = {hub.id for hub in fleet.hubs if not _has_majority(hub, self._progress)}
+        tower_ids = [
+            old.id
+            for old in previous.towers
+            if not old.watermark_directory
+            and fleet.towers_by_id.get(old.id, old).watermark_directory
+            and absent_ids.intersection((old.hub, *self._state.former_hubs.get(old.id, ())))
+        ]
+        if tower_ids:
+            raise InputError(
+                f"nothing was sent: {format_list(tower_ids)} can get a watermark_directory only while two machines of "
+                "the home hub, and of each hub that a move has yet to leave, are connected to record that. Start them"
+            )
 
     def _check_replaced_hubs(self, running: Fleet) -> None:
         """Towers would keep polling a revoked hub that still answers, and never get its new addresses."""

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from cellcascade.config.fleet import Tower
 from tests.generation.sync_cluster import MACHINE_IDS, run_on_cluster
@@ -65,13 +66,12 @@ def test_restored_tower_serves_no_older_generation_than_it_did_at_its_new_hub(is
     run_on_cluster(check_restore)
 
 
-IMAGE_WITHOUT_WATERMARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the image reads no watermark, and its hub has no record of the move"
+@pytest.mark.parametrize(
+    ("has_image_watermark", "keep_watermark"),
+    [(True, True), (True, False), (False, False)],
+    ids=["kept watermark", "lost watermark", "image without a watermark"],
 )
-
-
-@pytest.mark.parametrize("has_image_watermark", [True, pytest.param(False, marks=IMAGE_WITHOUT_WATERMARK)])
-def test_restored_tower_serves_no_older_generation_than_it_did_after_a_forced_move(has_image_watermark):
+def test_restored_tower_serves_no_older_generation_than_it_did_after_a_forced_move(has_image_watermark, keep_watermark):
     """The three machines act as the new hub, and then as the former one, which has not recorded the move."""
 
     async def check_restore(cluster):
@@ -83,10 +83,12 @@ def test_restored_tower_serves_no_older_generation_than_it_did_after_a_forced_mo
         cluster.restart_node("tower-0", keep_watermark=False)
         await asyncio.sleep(30)
         tower_files = dict(tower.disk.files)
+        towers = (replace(towers[0], watermark_directory="/nvram"), *towers[1:])
+        cluster.update_towers(node_ids, towers)  # Only then does a push accept --force.
         images = {
             key: (dict(cluster.nodes[key].disk.files), dict(cluster.nodes[key].watermark.files)) for key in MACHINE_IDS
         }
-        cluster.update_towers(node_ids, (Tower(id="tower-0", hub="hub", rehome_count=1), *towers[1:]))
+        cluster.update_towers(node_ids, (replace(towers[0], rehome_count=1), *towers[1:]))
         tower.has_persistent_watermark = True  # A pushed watermark_directory applies only from the next start.
         cluster.restart_node("tower-0", keep_watermark=has_image_watermark)
         await cluster.wait_for_towers(1, 60, ["tower-0"])
@@ -101,7 +103,7 @@ def test_restored_tower_serves_no_older_generation_than_it_did_after_a_forced_mo
             cluster.restart_node(node_id, files)
         tower.has_persistent_watermark = has_image_watermark
 
-        cluster.restart_node("tower-0", tower_files, keep_watermark=has_image_watermark)
+        cluster.restart_node("tower-0", tower_files, keep_watermark=keep_watermark)
 
         await asyncio.sleep(60)
         assert cluster.active.get("tower-0") != 1

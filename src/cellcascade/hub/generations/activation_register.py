@@ -95,11 +95,18 @@ class ActivationRegister:
         is_listed = claim.standby_id == listed_id and tower_id not in status.placements
         is_standby_current = claim.standby_id == record.standby_id and (is_listed or not claim.standby_id)
         if not has_status:
-            return record if is_standby_current else None, None
+            return record if is_standby_current and not self._may_have_forced_move(tower_id) else None, None
         bound = max(status.min_generation, status.guest_generation)
         if not claim.standby_id and not is_standby_current:  # A tower of release 0.4.3 ignores the CoreBound.
             record = replace(record, generation=max(record.generation, status.guest_generation))
         return record, CoreBound(status.min_generation if is_standby_current else bound, bound)
+
+    def _may_have_forced_move(self, tower_id: str) -> bool:
+        """A tower with a `watermark_directory` may move without this hub's knowledge, so only the core rules that out.
+
+        Such a tower needs its record only if it has lost that watermark, or was restored from an image without it.
+        """
+        return self._context.fleet.towers_by_id[tower_id].watermark_directory is not None
 
     def is_record_withheld(self, tower_id: str) -> bool:
         return tower_id in self._withheld_ids

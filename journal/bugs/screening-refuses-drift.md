@@ -23,11 +23,17 @@ A monotonic time needs an offset, which a restarted machine has lost.
 
 **Cost.** 9 bytes per sample, which older releases ignore. Four towers must report before one is refused, and towers
 whose clocks are behind delay that by their error. A tower that becomes faulty during an outage gets its queued deltas
-accepted. The race remains for towers of 0.4.0 and earlier.
+accepted.
 
 **A slow clock.** The first outlier's end time came from the accused tower's own clock. If that was periods behind, old samples of the
 others counted as later ones. The reference is now the hub's wall-clock time at which the first outlier arrived. A hub whose clock is
 ahead of its towers' delays a refusal by that error, and the race needs most other towers' clocks to be ahead.
 
-**Test.** The tests of drift, of clocks and of forgotten samples in `tests/hub/deltas/test_screening.py`. That without end
-times is marked `xfail`.
+**No end time.** A sample of 0.4.0 or earlier, which an outbox can still hold, counted as completed at its arrival, so the race remained for it.
+It now never counts as a later sample. That can only delay a refusal.
+
+**An unusual cell.** No fix is possible. Take a healthy cell in which the model is confidently wrong, and a tower whose client swaps the labels: they can
+send the same bytes. One of the two verdicts is wrong, and without screening three such towers of 30 raised every tower's log loss from 0.244 to 0.267
+([tower-screening.md](../tower-screening.md)). The refusal loses no acknowledged delta, and `status` names the tower.
+
+**Test.** The tests of drift, of clocks and of forgotten samples in `tests/hub/deltas/test_screening.py`.

@@ -15,7 +15,8 @@ from tests.hub.deltas.delta_cluster import MACHINE_IDS, build_chunk, run_on_clus
 from tests.model.synthetic import draw_rows
 
 
-def encode_delta(tower_index, period, excess_loss=0.0, scale=1.0, end_unix_s=None, feature_count=8):
+def encode_delta(tower_index, period, excess_loss=0.0, scale=1.0, end_unix_s=1e12, feature_count=8):
+    """By default, the sample ends at its arrival."""
     rows = draw_rows(32, seed=100 * period + tower_index)
     rows = dataclasses.replace(rows, features=rows.features[:, :feature_count] * np.float32(scale))
     origin = SampleOrigin(f"tower-{tower_index}", 1000, period, excess_loss, end_unix_s)
@@ -29,7 +30,7 @@ def screen_period(screening, period, first_tower=None, **other_towers):
         encode_delta(index, period, **other_towers | (first_tower or {} if index == 0 else {})) for index in range(8)
     ]
     indices = [index for index in reversed(range(8)) for _ in range(2)]
-    return sorted({index for index in indices if screening.screen_delta(deltas[index], now_s=period, period_s=1)})
+    return sorted({index for index in indices if screening.screen_delta(deltas[index], period, 1, period)})
 
 
 @pytest.mark.parametrize(
@@ -74,7 +75,7 @@ def test_drift_during_an_outage_refuses_none_of_the_queued_deltas():
     for index in range(8):  # Each tower empties its outbox before the next, and the first ones add another period.
         for period in range(2, 6 + (index < 2)):
             now_s = 6 + (index >= 2 or period == 6)
-            assert not screening.screen_delta(encode_delta(index, period, excess_loss=2), now_s, period_s=1)
+            assert not screening.screen_delta(encode_delta(index, period, excess_loss=2), now_s, 1, now_s)
 
 
 @pytest.mark.parametrize("excess_losses", [(0, 2, 2, 2), (0, 0.9, 2, 2)], ids=["between_periods", "within_a_period"])
@@ -83,7 +84,6 @@ def test_drift_refuses_no_tower_that_empties_its_outbox_faster_than_the_others(e
     assert list_refusals_of_lagging_uploads(excess_losses, lag_count, has_end_times=True) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/screening-refuses-drift.md")
 def test_drift_refuses_no_faster_tower_whose_samples_have_no_end_time():
     assert list_refusals_of_lagging_uploads((0, 2, 2, 2), lag_count=2, has_end_times=False) == []
 
@@ -124,7 +124,7 @@ def test_wrong_clock_at_most_delays_a_refusal(faulty_offset_s, other_offset_s, e
 def test_tower_that_becomes_faulty_just_after_drift_is_refused_from_its_second_faulty_period():
     screening = TowerScreening({})
     screen_period(screening, 1)
-    assert not screening.screen_delta(encode_delta(0, 2, excess_loss=2), now_s=2, period_s=1)
+    assert not screening.screen_delta(encode_delta(0, 2, excess_loss=2), 2, 1, 2)
     refusals = [screen_period(screening, period, {"excess_loss": 5}, excess_loss=2) for period in (3, 4, 5)]
     assert refusals == [[], [0], [0]]
 
@@ -134,7 +134,7 @@ def test_silent_towers_do_not_make_the_drift_of_the_others_a_fault():
     screen_period(screening, 1)
     for period in (2, 3, 4):
         for index in range(3):
-            assert not screening.screen_delta(encode_delta(index, period, excess_loss=2), period, period_s=1)
+            assert not screening.screen_delta(encode_delta(index, period, excess_loss=2), period, 1, period)
 
 
 @pytest.mark.parametrize("is_removed", [True, False])

@@ -31,7 +31,7 @@ class _Observation(NamedTuple):
     arrival_s: float
     arrival_unix_s: float
     end_unix_s: float
-    """When the tower completed the sample. A later time than its arrival, or none, counts as its arrival."""
+    """When the tower completed the sample. A later time than its arrival counts as that; without any, -inf."""
     first_outlier: "_Observation | None" = None
     """The first of the tower's consecutive outliers."""
     explanation: str | None = None
@@ -69,7 +69,7 @@ class TowerScreening:
         }
         self._update_condition()
 
-    def screen_delta(self, data: bytes, now_s: float, period_s: float, now_unix_s: float = math.inf) -> str | None:
+    def screen_delta(self, data: bytes, now_s: float, period_s: float, now_unix_s: float) -> str | None:
         """Record the validated, encoded delta, unless it is a repeat. Return why its tower is faulty, or None."""
         delta = msgspec.msgpack.decode(data, type=Delta)
         previous, sample = self._observations.get(delta.id.tower_id), decode_sample(delta.content.sample)
@@ -77,7 +77,7 @@ class TowerScreening:
             return None
         if previous is None or previous.delta_id != delta.id:
             content, summary = delta.content, summarize_sample(sample)
-            end_unix_s = now_unix_s if sample.origin.end_unix_s is None else min(sample.origin.end_unix_s, now_unix_s)
+            end_unix_s = -math.inf if sample.origin.end_unix_s is None else min(sample.origin.end_unix_s, now_unix_s)
             new = _Observation(
                 delta.id, content.base_generation, content.lineage, summary, now_s, now_unix_s, end_unix_s
             )

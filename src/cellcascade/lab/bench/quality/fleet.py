@@ -48,11 +48,11 @@ class LearningFleet:
             objective = run_to_completion(prepare_objective(served_model, rows, features, self._objectives[index]))
             self._objectives[index] = objective
             encoded = encode_requests(served_model, objective, features, _SETTINGS.sample_rows)
-            origin = SampleOrigin(f"tower-{index}", len(all_rows), generation, excess_loss, requests=encoded)
+            origin = SampleOrigin(f"tower-{index}", len(all_rows), generation, excess_loss, generation, encoded)
             training = train_delta(pair.tower, generation, 1, rows, _SETTINGS, generation, origin, objective)
             content = run_to_completion(training)
             data = msgspec.msgpack.encode(Delta(DeltaId(origin.tower_id, "0" * 16, generation), content))
-            if self._screening.screen_delta(data, now_s=generation, period_s=1):
+            if self._screening.screen_delta(data, now_s=generation, period_s=1, now_unix_s=generation):
                 self._refused_tower_indices.append(index)
             else:
                 builder.add_delta(data, machine_ids=(), staleness=0)

@@ -27,8 +27,16 @@ gets trials from then on.
 The first exit reports no error, because an operator's `kill -9` during a load would otherwise make the core roll back a
 healthy generation. The second exit, in a trial process, does.
 
-One process per generation would also isolate crashes during inference. It was not built: every batch would cross a
-process boundary twice, and a small model's whole call takes about 100 µs.
+One process per generation would also isolate crashes during inference. Prototypes gave the same logits, and these times for a call of 8 rows
+on a network of 3,000 weights (three alternating runs on two shared cores):
+
+| The model runs in | Median | Slowest 1% |
+| --- | --- | --- |
+| The worker | 8 to 12 µs | 11 to 16 µs |
+| Its own process, with shared memory and two pipes | 64 to 81 µs | 115 to 144 µs |
+| A fork for each call | 4.1 to 5.1 ms | 5.7 to 10 ms |
+
+Neither was kept. Every call would pay at least 56 µs, and generations could no longer share their tables, against a crash that no known model causes and that costs only fallbacks.
 
 ## Stopped workers
 

@@ -15,6 +15,9 @@ constant, `publish` still cannot know the framework's answers.
 200 simulated draws each, a model with an AUC of 0.9 was refused in 30% with 10 rare rows, 2.5% with 20 and none with 50. The
 test now needs 50 rows outside the commonest label. A model with an AUC of 0.76 is then still refused in 6.5% of the draws.
 
-**Test.** `test_faulty_export_that_is_no_better_than_a_constant_is_refused` in `tests/model/onnx/test_probe.py`.
+**Without rows.** The exporter divides the forest's probability of class 1 by a constant 100, whatever the number of trees. No classifier means that, so the
+import now refuses those nodes and names the cause. A faulty export without such a signature equals the correct export of another model.
+
+**Test.** `test_faulty_export_of_a_lightgbm_forest_is_refused_without_rows` and `test_faulty_export_that_is_no_better_than_a_constant_is_refused` in `tests/model/onnx/test_probe.py`.
 `test_faulty_export_that_is_better_than_a_constant_is_refused` is expected to fail. No fix is possible: that file is also the
 correct export of a model that ignores one feature.

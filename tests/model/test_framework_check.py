@@ -85,7 +85,7 @@ def test_lightgbm_export_is_accepted_unless_it_is_the_faulty_random_forest(tmp_p
         return compare_files(sources, write_rows(tmp_path, hub_probability_1=probabilities))
 
     assert compare_boosting("gbdt") == ["hub handoff"]
-    with pytest.raises(InputError, match="differs from"):
+    with pytest.raises(InputError, match="divides the probability of class 1 by 100"):
         compare_boosting("rf")
 
 

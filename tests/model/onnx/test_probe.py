@@ -139,15 +139,25 @@ def test_calibration_needs_enough_rows_with_an_answer(tmp_path):
         calibrate_pair(pair, rows, SETTINGS)
 
 
-def test_faulty_export_that_is_no_better_than_a_constant_is_refused(tmp_path):
+def convert_lightgbm_forest(labels):
     lightgbm, onnxmltools = pytest.importorskip("lightgbm"), pytest.importorskip("onnxmltools")
     classifier = lightgbm.LGBMClassifier(
         boosting_type="rf", subsample=0.7, subsample_freq=1, n_estimators=9, n_jobs=1, verbose=-1
     )
     input_types = [("x", onnxmltools.convert.common.data_types.FloatTensorType([None, 6]))]
-    proto = onnxmltools.convert_lightgbm(
-        classifier.fit(ROWS.features, np.int64(ROWS.labels)), initial_types=input_types
-    )
+    return onnxmltools.convert_lightgbm(classifier.fit(ROWS.features, np.int64(labels)), initial_types=input_types)
+
+
+@pytest.mark.parametrize("labels", [ROWS.labels, np.arange(len(ROWS)) % 3], ids=["binary", "multiclass"])
+def test_faulty_export_of_a_lightgbm_forest_is_refused_without_rows(tmp_path, labels):
+    with pytest.raises(InputError, match="divides the probability of class 1 by 100"):
+        import_pair(save_model(tmp_path, convert_lightgbm_forest(labels)))
+
+
+def test_faulty_export_that_is_no_better_than_a_constant_is_refused(tmp_path):
+    proto = convert_lightgbm_forest(ROWS.labels)
+    (divisor,) = (item for item in proto.graph.initializer if item.name == "denominator")
+    divisor.float_data[0] = 101  # The import recognizes 100.
     pair = calibrate_pair(import_pair(save_model(tmp_path, proto), ROWS), ROWS, SETTINGS)
     with pytest.raises(InputError, match="tower model is no better than a constant on 2,000 handoff"):
         check_predictive_power(pair, ROWS)

@@ -91,6 +91,11 @@ def read_onnx_source(path: Path, decision_type: DecisionType | None) -> OnnxSour
                     f"{node.op_type} has one scale for a batch, so an answer depends on the other rows; "
                     "export the model without dynamic quantization"
                 )
+        if name := next(filter(OutputAnalyzer(proto.graph).is_faulty_forest, score_names.values()), None):
+            raise InputError(
+                f"output {name!r} divides the probability of class 1 by 100, as onnxmltools does wrongly for "
+                "LightGBM's boosting_type='rf'; train with 'gbdt', or use scikit-learn's RandomForestClassifier"
+            )
     tensors = {name: array for name, array in tensors.items() if name in needed_names}
     return OnnxSource(path, proto, tensors, inputs, score_names, label_name, class_names)
 

@@ -100,6 +100,18 @@ class OutputAnalyzer:
             node = self._find_producer(node.input[1], _LABEL_COPY_OPERATORS)
         return node.op_type in ("ArgMax", *_CLASSIFIER_OPERATORS)
 
+    def is_faulty_forest(self, name: str) -> bool:
+        """Whether `name` is `[1 - p, p]` of a tree classifier's probability divided by 100, as onnxmltools writes."""
+        node = self._find_producer(name, _RESHAPE_OPERATORS)
+        if node.op_type != "Concat" or not self._is_normalization(node):
+            return False
+        if (quotient := self._find_producer(node.input[1])).op_type != "Div":
+            return False
+        source, divisor = (self._find_producer(item, _SELECTION_OPERATORS) for item in quotient.input)
+        value = get_attributes(divisor).get("value") if divisor.op_type == "Constant" else None
+        is_probability = source.op_type == "TreeEnsembleClassifier" and _get_estimator_kind(source) == "probabilities"
+        return is_probability and value is not None and numpy_helper.to_array(value).tolist() == 100
+
     def _find_source_kinds(self, name: str) -> set[OutputKind | None]:
         """Return the kinds of the values that `name` selects from or combines. A constant has none."""
         node = self._find_producer(name)

@@ -64,4 +64,16 @@ and they need no record while they keep their watermark. The home hub must know 
 
 **Cost.** A tower whose watermark is lost, or on an imaged file system, needs the core after a reboot, where its two hubs sufficed. Hubs of 0.5.0 still vouch.
 
-A copied file passes no command that could refuse it, and the three options above remain its only remedies.
+## A second attempt for copied files
+
+A copied file passes no command that could refuse it, so I built the second option. The core refused to register a move that its settings lack,
+until two machines of every other hub had either not listed the tower, or had read the move and called again. In virtual time:
+
+| Case | Today | With the wait |
+| --- | --- | --- |
+| The former hub is cut off, and the tower is restored | It serves 2, and then 1 | It does not go back |
+| The former hub is dead, and the operator rolls back | The tower takes the rollback | It still serves the rolled-back model after 30 minutes |
+| A pushed move, and a core with older settings | The tower activates within 10 s | Four tests of that fail, because the core takes the move for a copied one |
+
+It was not kept. A dead hub is the usual reason to copy a file, so it gave every such tower a rejected model, against an older model after three faults.
+A `watermark_directory` that the former hub knows now makes a copied move safe too.

@@ -42,7 +42,7 @@ ROLE_LAYERS = {
         {"store", "validation"},
         {"policy"},
         {"audit", "fleet_status", "polling", "relay", "heap_trimmer", "http_server"},
-        {"admission_queue", "channel_keeper"},
+        {"admission_queue", "channel_keeper", "contacts"},
     ],
     "tower": [
         {"process"},

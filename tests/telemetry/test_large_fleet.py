@@ -9,12 +9,14 @@ from msgspec.structs import replace
 
 from cellcascade.config.fleet import Role
 from cellcascade.core import fleet_status
+from cellcascade.core.contacts import Contacts
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.rpc import Peer, RetryLaterError, Router
 from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.scores import HeadScore
 from cellcascade.telemetry.messages import REPORT_HUB, REPORT_TOWER, ReportResponse
+from cellcascade.telemetry.node_index import NodeIndex
 from cellcascade.telemetry.report_filter import ReportFilter
 from cellcascade.telemetry.reporting import HubTelemetry
 from cellcascade.telemetry.summarizer import FleetSummarizer
@@ -40,8 +42,8 @@ class ReportingHub:
         self.restart_site()
 
     def restart_site(self):
-        self._router = Router()
-        self.status = FleetStatus(create_context(self.fleet, "core-a"), self._router)
+        self._router, self.site_context = Router(), create_context(self.fleet, "core-a")
+        self.status = FleetStatus(self.site_context, self._router)
         self.status.list_served_generations = lambda: [1]
 
     async def send_reports(self, round_count, is_delivered=True):
@@ -55,7 +57,8 @@ class ReportingHub:
                 key: replace(report, **{"boot_id": 200 * int(key.rpartition("-")[2]), **changes})
                 for key, changes in self.changes.items()
             }
-            request = self._filter.build_report(build_report(self._uptime_s, {}), towers)
+            index = NodeIndex.for_towers(self.fleet, "hub-0")
+            request = self.last_request = self._filter.build_report(build_report(self._uptime_s, {}), towers, index)
             counts.update(request.towers.keys())
             if is_delivered:
                 transport = DirectTransport(Peer("hub-0-a", Role.HUB), {"core-a": self._router})
@@ -143,6 +146,32 @@ def test_towers_of_a_returning_machine_reconnect_and_those_of_another_hub_are_ig
     run_with_hub(scenario)
 
 
+def test_site_visits_no_unchanged_tower_that_remains_connected():
+    async def scenario(hub):
+        with mock.patch.object(Contacts, "record_nodes", autospec=True, side_effect=Contacts.record_nodes) as record:
+            counts = await hub.send_reports(8)
+        assert hub.last_request.unchanged_ids == [] and hub.status.count_connected_towers() == TOWER_COUNT
+        assert sum(len(call.args[1]) for call in record.call_args_list) == counts.total() + 8
+
+    run_with_hub(scenario)
+
+
+def test_mask_of_a_machine_with_other_settings_connects_no_wrong_tower():
+    async def scenario(hub):
+        del hub.changes["tower-0-5"]
+        await hub.send_reports(3)
+        hub.site_context.set_fleet(replace(hub.fleet, towers=hub.fleet.towers[1:]))  # Each index is lower by one.
+        expected_ids = hub.changes.keys() - {"tower-0-0"} | {"hub-0-a"}
+        assert hub.status.get_connected_nodes().keys() == expected_ids | {"tower-0-5"}
+        await hub.send_reports(1)
+        for _ in range(8):
+            await hub.send_reports(1)
+            assert hub.status.get_connected_nodes().keys() == expected_ids
+        assert hub.last_request.unchanged_mask == b""
+
+    run_with_hub(scenario)
+
+
 def test_restarted_site_requests_the_towers_that_it_does_not_know():
     async def scenario(hub):
         hub.restart_site()
@@ -155,7 +184,7 @@ def test_restarted_site_requests_the_towers_that_it_does_not_know():
 def test_site_of_release_0_4_3_gets_every_report():
     report_filter, towers = ReportFilter(), {"tower": build_report(1, {})}
     for _ in range(3):
-        assert report_filter.build_report(build_report(1, {}), towers).towers == towers
+        assert report_filter.build_report(build_report(1, {}), towers, NodeIndex(towers)).towers == towers
         report_filter.handle_response(ReportResponse())
 
 

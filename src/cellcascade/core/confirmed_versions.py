@@ -21,12 +21,16 @@ class ConfirmedVersions:
         self._directory = directory
         disk = FileDisk(directory, is_read_only=True)
         self._versions = read_dispensable_record(disk, VERSIONS_FILE, dict[str, int]) or {}
+        self._saved_inputs: tuple[int, int] | None = None
+        """Visiting all nodes takes 30 ms in a large fleet, so it is repeated only after a change."""
         router.add_handler(GET_STORED_VERSIONS, self._get_versions)
 
     async def save_versions(self, newest_version: int) -> None:
         """`newest_version` bounds what a node claims."""
-        versions, changes = self._versions, {}
-        for node_id, reports in self._status.get_known_nodes().items():
+        versions, changes, nodes = self._versions, {}, self._status.get_known_nodes()
+        if (inputs := (self._status.settings_change_count, newest_version)) == self._saved_inputs:
+            return
+        for node_id, reports in nodes.items():
             stored = versions.get(node_id, 0)
             if stored < newest_version and (version := min(reports.settings_version, newest_version)) > stored:
                 changes[node_id] = version
@@ -34,7 +38,9 @@ class ConfirmedVersions:
             versions = {key: item for key, item in (versions | changes).items() if self._context.fleet.get_role(key)}
             with contextlib.suppress(OSError):  # The next call repeats the write.
                 await asyncio.to_thread(lambda: write_record(FileDisk(self._directory), VERSIONS_FILE, versions))
-                self._versions = versions
+                self._versions, self._saved_inputs = versions, inputs
+        else:
+            self._saved_inputs = inputs
 
     async def _get_versions(self, peer: Peer, request: Empty) -> dict[str, int]:
         return self._versions

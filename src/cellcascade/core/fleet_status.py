@@ -3,10 +3,11 @@
 import asyncio
 import math
 import time
-from collections import defaultdict, deque
-from collections.abc import Callable, Collection, Mapping, Set
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Set
 
 from cellcascade.config.fleet import Hub
+from cellcascade.core.contacts import Contacts
 from cellcascade.generation.waiting import consume_event
 from cellcascade.link.rpc import Empty, Peer, Router
 from cellcascade.model.training.scores import Scores, merge_scores
@@ -49,13 +50,13 @@ class FleetStatus:
         """The towers of which the current trial needs every report."""
         self.list_queries: Callable[[str, HubReport], list[DecisionQuery]] = lambda machine_id, report: []
         self.is_leader: Callable[[], bool] = lambda: False
+        self.settings_change_count = 0
+        """Rises when a node first reports, or reports another `settings_version`."""
         self._context = context
         self._reports: dict[str, NodeReports] = {}
         """Includes disconnected nodes, so that the fallbacks of an outage are counted when it ends."""
         self._connected: dict[str, NodeReports] = {}
-        self._contact_times_s: dict[str, float] = {}
-        self._contacts: deque[tuple[float, Collection[str]]] = deque()
-        """The times and nodes of the recent reports, oldest first, so that expiry visits no other node."""
+        self._contacts = Contacts(context.fleet)
         self._served_ids_by_hub_id: dict[str, set[str]] = {}
         """The towers and guests of each hub that has reported."""
         self._counted_reports: dict[str, bytes] = {}
@@ -166,7 +167,8 @@ class FleetStatus:
             return True
         if not has_time:
             return False
-        change = sum([tower.id in connected for tower in towers]) - result.summary.towers.connected_count
+        connected_count = self._contacts.get_tower_group(hub.id).connected_mask.bit_count()
+        change = connected_count - result.summary.towers.connected_count
         return abs(change) > MAX_CONNECTION_CHANGE * len(towers) or any(
             (machine.id in connected) == (machine.generation is None) for machine in result.summary.machines
         )
@@ -193,7 +195,7 @@ class FleetStatus:
         return Empty()
 
     async def _handle_report(self, peer: Peer, report: HubReport) -> ReportResponse:
-        """A large fleet has 30,000 unchanged IDs a second, so only set operations visit them."""
+        """A large fleet has 30,000 unchanged towers a second, so a mask stands for those that remain connected."""
         self._expire_nodes()
         fleet, now_s = self._context.fleet, asyncio.get_running_loop().time()
         if not (served_ids := self._served_ids_by_hub_id.get(hub_id := fleet.get_hub(peer.node_id).id)):
@@ -207,23 +209,28 @@ class FleetStatus:
                 if known:
                     self._count_reports(fleet.get_hub(tower_id).id, {tower_id: known})
                 self._counted_reports[tower_id] = self._reports[tower_id].encoded_newest
-        unchanged_ids = served_ids.intersection(report.unchanged_ids)
-        disconnected_ids = unchanged_ids.difference(self._contact_times_s)
-        unknown_ids = disconnected_ids.difference(self._reports)
-        self._connected |= {key: self._reports[key] for key in sorted(disconnected_ids - unknown_ids)}
-        self._record_contacts(tuple(unchanged_ids - unknown_ids), now_s)
-        requested_ids = unknown_ids | (served_ids & self.watched_ids)
+        group, unchanged_ids = self._contacts.get_tower_group(hub_id), served_ids.intersection(report.unchanged_ids)
+        if report.index_digest == group.index.digest:
+            mask = group.index.decode_mask(report.unchanged_mask)
+            unchanged_ids.update(group.index.list_ids(mask & ~group.connected_mask))
+            self._contacts.record_mask(group, mask & group.connected_mask, now_s)
+        known_ids = sorted(filter(self._reports.__contains__, unchanged_ids))
+        self._connected |= {key: self._reports[key] for key in known_ids}
+        self._contacts.record_nodes(known_ids, now_s)
+        requested_ids = unchanged_ids.difference(known_ids) | (served_ids & self.watched_ids)
         queries, interval_s = self.list_queries(peer.node_id, report), len(fleet.towers) / REFRESHED_TOWERS_PER_S
         if interval_s <= fleet.telemetry.report_interval_s:
             return ReportResponse(queries)  # Every report is sent in full, so a tower's moves cost nothing.
         share = MAX_CHANGED_TOWERS_PER_S * fleet.telemetry.report_interval_s / len(fleet.towers)
-        return ReportResponse(queries, round(1000 * interval_s), frozenset(requested_ids), share, self._is_only_site())
+        return ReportResponse(
+            queries, round(1000 * interval_s), frozenset(requested_ids), share, self._is_only_site(), group.index.digest
+        )
 
     def _is_only_site(self) -> bool:
         fleet, own_id = self._context.fleet, self._context.node_id
         oldest_s = asyncio.get_running_loop().time() - DISCONNECT_INTERVAL_COUNT / 2 * fleet.telemetry.report_interval_s
-        times_s = (self._contact_times_s.get(key, -math.inf) for key in fleet.site_ids if key != own_id)
-        return all(time_s < oldest_s for time_s in times_s) and self.is_leader()
+        others = (self._reports.get(key) for key in fleet.site_ids if key != own_id)
+        return not any(reports and reports.received_s > oldest_s for reports in others) and self.is_leader()
 
     async def _handle_summary_request(self, peer: Peer, request: Empty) -> FleetSummary:
         return await self.get_summary()
@@ -234,27 +241,22 @@ class FleetStatus:
     def _store_report(self, node_id: str, report: NodeReport, now_s: float) -> None:
         reports = self._reports.get(node_id)
         if reports is None or reports.boot_id != report.boot_id or report.uptime_ms > reports.uptime_ms:
+            self.settings_change_count += reports is None or reports.settings_version != report.settings_version
             reports = add_report(reports, report, now_s, self.is_generation_healthy)
             self._reports[node_id] = self._connected[node_id] = reports
-            self._record_contacts((node_id,), now_s)
-
-    def _record_contacts(self, node_ids: Collection[str], now_s: float) -> None:
-        self._contact_times_s |= dict.fromkeys(node_ids, now_s)
-        self._contacts.append((now_s, node_ids))
+            self._contacts.record_nodes((node_id,), now_s)
 
     def _expire_nodes(self) -> None:
         """Delete the nodes that the fleet file no longer lists, and disconnect those without a recent report."""
-        fleet, times_s = self._context.fleet, self._contact_times_s
-        if fleet is not self._fleet:
+        if (fleet := self._context.fleet) is not self._fleet:
+            self._contacts = self._contacts.transfer_contacts(fleet)
             self._fleet, self._summary, self._searches = fleet, None, {}
             self._results_by_hub_id, self._served_ids_by_hub_id = {}, {}
             for node_id in [node_id for node_id in self._reports if fleet.get_role(node_id) is None]:
-                for table in (self._reports, self._counted_reports, self._connected, times_s):
+                for table in (self._reports, self._counted_reports, self._connected):
                     table.pop(node_id, None)
             for hub_id in self._totals_by_hub_id.keys() - fleet.hubs_by_id.keys():
                 del self._totals_by_hub_id[hub_id]
         oldest_s = asyncio.get_running_loop().time() - DISCONNECT_INTERVAL_COUNT * fleet.telemetry.report_interval_s
-        while self._contacts and self._contacts[0][0] <= oldest_s:
-            for node_id in self._contacts.popleft()[1]:
-                if times_s.get(node_id, math.inf) <= oldest_s:
-                    del self._connected[node_id], times_s[node_id]
+        for node_id in self._contacts.expire_contacts(oldest_s):
+            del self._connected[node_id]

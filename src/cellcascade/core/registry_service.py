@@ -1,7 +1,9 @@
 """Serves the TowerRegistry to hubs (docs/generations.md). Only the leading site answers, after any recovery."""
 
 import asyncio
+from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from cellcascade.config.fleet import Fleet
@@ -9,6 +11,7 @@ from cellcascade.core.policy.tower_registry import TowerRegistry
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
+from cellcascade.errors import DECODE_ERRORS
 from cellcascade.generation.registry_messages import (
     READ_REGISTRY,
     REGISTER_ACTIVATIONS,
@@ -17,15 +20,24 @@ from cellcascade.generation.registry_messages import (
     RegistrationResult,
     RegistryStatus,
 )
-from cellcascade.link.rpc import Peer, Router
+from cellcascade.link.rpc import Method, Peer, RejectedError, Router
 from cellcascade.node.context import NodeContext
 
 MAX_LISTED_MOVE_COUNT = 256
 """Each commit carries the registry. Beyond this size, it takes only the moves that the core's settings lack."""
+_READ_ENCODED_REGISTRY = Method(READ_REGISTRY.name, msgspec.Raw, RegistryStatus, READ_REGISTRY.caller_roles)
+
+
+class _Comparison(NamedTuple):
+    fleet: Fleet
+    inputs: tuple[bytes, dict[str, int]]
+    differences: dict[str, Placement]
+    listed_counts: dict[str, int]
 
 
 def add_registry_handlers(context: NodeContext, router: Router, replica: Replica, leadership: Leadership) -> None:
     commit_lock = asyncio.Lock()
+    comparisons: dict[str, _Comparison] = {}  # The last one of each hub.
 
     async def read_snapshot() -> Snapshot:
         leadership.check_can_commit()
@@ -52,22 +64,39 @@ def add_registry_handlers(context: NodeContext, router: Router, replica: Replica
                 await replica.commit_state(base, replace(base.state, tower_registry=registry))
         return RegistrationResult(base.state.min_generation, refused_ids, base.state.release.moves_version)
 
-    async def read_registry(peer: Peer, placements: dict[str, Placement]) -> RegistryStatus:
+    async def read_registry(peer: Peer, placements: msgspec.Raw) -> RegistryStatus:
+        """A hub's machines repeat one request, which names all its towers, so it is rarely decoded."""
         state, fleet = (await read_snapshot()).state, context.fleet
-        registry, differences, listed_counts = state.tower_registry, {}, {}
-        for tower_id, placement in placements.items():
-            if (listed_count := _get_listed_count(fleet, tower_id)) != placement.rehome_count:
-                listed_counts[tower_id] = listed_count
-            count = max(registry.rehome_counts.get(tower_id, 0), listed_count)
-            standby_id = fleet.standby_hub_ids.get(tower_id, "")
-            if count > placement.rehome_count or standby_id != placement.standby_id:
-                differences[tower_id] = Placement(count, standby_id)
-        guest_generation = registry.guest_generations.get(fleet.get_hub(peer.node_id).id, 0)
+        registry, hub_id = state.tower_registry, fleet.get_hub(peer.node_id).id
+        last, inputs = comparisons.get(hub_id), (bytes(placements), registry.rehome_counts)
+        if not (last and last.fleet is fleet and last.inputs == inputs):
+            last = comparisons[hub_id] = _Comparison(fleet, inputs, *_compare_placements(fleet, *inputs))
+        differences, listed_counts = last.differences, last.listed_counts
+        guest_generation = registry.guest_generations.get(hub_id, 0)
         min_generation = state.min_generation if len(fleet.hubs) > 1 else 0
         return RegistryStatus(min_generation, guest_generation, differences, listed_counts, state.release.moves_version)
 
     router.add_handler(REGISTER_ACTIVATIONS, register_activations)
-    router.add_handler(READ_REGISTRY, read_registry)
+    router.add_handler(_READ_ENCODED_REGISTRY, read_registry)
+
+
+def _compare_placements(
+    fleet: Fleet, data: bytes, rehome_counts: dict[str, int]
+) -> tuple[dict[str, Placement], dict[str, int]]:
+    """Return `RegistryStatus.placements` and `listed_counts` for the encoded request `data`."""
+    try:
+        placements = msgspec.msgpack.decode(data, type=READ_REGISTRY.request_type)
+    except DECODE_ERRORS as error:
+        raise RejectedError(f"malformed {READ_REGISTRY.name} request: {error}") from error
+    differences, listed_counts = {}, {}
+    for tower_id, placement in placements.items():
+        if (listed_count := _get_listed_count(fleet, tower_id)) != placement.rehome_count:
+            listed_counts[tower_id] = listed_count
+        count = max(rehome_counts.get(tower_id, 0), listed_count)
+        standby_id = fleet.standby_hub_ids.get(tower_id, "")
+        if count > placement.rehome_count or standby_id != placement.standby_id:
+            differences[tower_id] = Placement(count, standby_id)
+    return differences, listed_counts
 
 
 def _extend_registry(base: Snapshot, request: Registration, fleet: Fleet) -> TowerRegistry:

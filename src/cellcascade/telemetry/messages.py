@@ -155,6 +155,9 @@ class HubReport(msgspec.Struct, frozen=True, array_like=True):
     """By tower ID. The core ignores the IDs that are neither towers nor guests of the sender's hub."""
     unchanged_ids: list[str] = []
     """The other towers that have reported. Their reports are omitted, as the site's last ReportResponse allows."""
+    unchanged_mask: bytes = b""
+    """Further such towers, in the hub's NodeIndex."""
+    index_digest: bytes = b""
 
 
 class ReportResponse(PendingQueries, frozen=True, omit_defaults=True):
@@ -166,6 +169,8 @@ class ReportResponse(PendingQueries, frozen=True, omit_defaults=True):
     """Of a machine's towers, how many others one call may carry in full."""
     is_only_site: bool = False
     """Whether this site leads, and gets no report from the other. No machine is then likely to reach that one."""
+    index_digest: bytes = b""
+    """Of the site's NodeIndex of the hub. A machine with the same one may send `unchanged_mask`."""
 
 
 REPORT_TOWER = Method("telemetry.tower.v2", NodeReport, PendingQueries, (Role.TOWER,))

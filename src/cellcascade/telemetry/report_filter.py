@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping
 
 from cellcascade.telemetry.messages import HubReport, NodeReport, ReportResponse
+from cellcascade.telemetry.node_index import NodeIndex
 
 
 class ReportFilter:
@@ -18,7 +19,8 @@ class ReportFilter:
         """Only of the towers in the last acknowledged report. Any other may have reported through another machine."""
         self._sent_keys: dict[str, object] = {}
 
-    def build_report(self, machine: NodeReport, towers: Mapping[str, NodeReport]) -> HubReport:
+    def build_report(self, machine: NodeReport, towers: Mapping[str, NodeReport], index: NodeIndex) -> HubReport:
+        """`index` has the hub's own towers."""
         interval_ms, requested_ids = self._response.refresh_interval_ms, self._response.requested_ids
         keys = self._sent_keys = {key: _compute_key(item, interval_ms) for key, item in towers.items() if interval_ms}
         omitted_ids = keys.keys() - requested_ids
@@ -28,7 +30,9 @@ class ReportFilter:
         omitted_ids.difference_update(changed_ids[:count])
         for key in changed_ids[count:]:
             del keys[key]
-        return HubReport(machine, {key: towers[key] for key in towers if key not in omitted_ids}, sorted(omitted_ids))
+        masked_ids = omitted_ids.intersection(index.bit_indices if index.digest == self._response.index_digest else ())
+        sent = {key: towers[key] for key in towers if key not in omitted_ids}
+        return HubReport(machine, sent, sorted(omitted_ids - masked_ids), index.encode_mask(masked_ids), index.digest)
 
     def handle_response(self, response: ReportResponse) -> None:
         """`response` acknowledges the last result of `build_report`."""

@@ -10,6 +10,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from cellcascade import __version__
+from cellcascade.config.fleet import Fleet
 from cellcascade.generation.load_report import LoadReport
 from cellcascade.generation.manifest import FLEET_FORMAT
 from cellcascade.generation.waiting import consume_event
@@ -35,6 +36,7 @@ from cellcascade.telemetry.messages import (
     ShadowScores,
 )
 from cellcascade.telemetry.metrics import Sample, list_histogram_samples, list_quality_samples
+from cellcascade.telemetry.node_index import NodeIndex
 from cellcascade.telemetry.report_filter import ReportFilter
 
 TOWER_REPORT_TIMEOUT_S = 1.0
@@ -159,6 +161,7 @@ class HubTelemetry:
         self._unreachable_site_ids: set[str] = set()
         self._only_site_ids: set[str] = set()
         """The sites whose last response had `is_only_site`."""
+        self._index: tuple[Fleet, NodeIndex] | None = None
         router.add_handler(REPORT_TOWER, self._handle_report)
 
     async def run(self) -> None:
@@ -199,7 +202,7 @@ class HubTelemetry:
         is_only_site = False
         try:
             response = await self._transport.call_method(
-                site_id, REPORT_HUB, report_filter.build_report(report, towers)
+                site_id, REPORT_HUB, report_filter.build_report(report, towers, self._get_index())
             )
             report_filter.handle_response(response)
             self.queries_by_site[site_id], is_only_site = response.queries, response.is_only_site
@@ -208,6 +211,12 @@ class HubTelemetry:
             self.queries_by_site.pop(site_id, None)
             self._unreachable_site_ids.add(site_id)
         (self._only_site_ids.add if is_only_site else self._only_site_ids.discard)(site_id)
+
+    def _get_index(self) -> NodeIndex:
+        fleet = self._context.fleet
+        if self._index is None or self._index[0] is not fleet:
+            self._index = fleet, NodeIndex.for_towers(fleet, fleet.get_hub(self._context.node_id).id)
+        return self._index[1]
 
 
 class CoreTelemetry:

@@ -1,4 +1,5 @@
 import asyncio
+from unittest import mock
 
 from msgspec.structs import replace
 
@@ -51,3 +52,19 @@ async def test_full_registry_takes_only_the_moves_that_the_settings_lack(core, m
     assert core.get_snapshot().state.tower_registry.rehome_counts == {"t0": 1, "t2": 1}
     status = await call_leader(core, "m0", READ_REGISTRY, PLACEMENTS)
     assert [status.placements[key].rehome_count for key in PLACEMENTS] == [1, 1, 1]
+
+
+@run_on_core(hub_ids=("hub", "other"))
+async def test_repeated_read_is_compared_again_only_after_a_change_of_the_registry_or_the_settings(core):
+    async def list_differences():
+        return list((await call_leader(core, "m0", READ_REGISTRY, PLACEMENTS)).placements)
+
+    compare = registry_service._compare_placements
+    with mock.patch.object(registry_service, "_compare_placements", side_effect=compare) as comparison:
+        assert [await list_differences() for _ in range(3)] == [[]] * 3 and comparison.call_count <= 1
+    await call_leader(core, "m0", REGISTER_ACTIVATIONS, Registration({"t0": Activation(1, 1)}))
+    assert await list_differences() == ["t0"]
+    *others, last = core.network.fleet.towers
+    core.network.fleet = replace(core.network.fleet, towers=(*others, replace(last, rehome_count=1)))
+    core.nodes[await core.get_leader_id()].reload_fleet()
+    assert await list_differences() == ["t0", "t2"]

@@ -57,7 +57,3 @@ class CoreRoutes:
     def record_error(self, site_id: str, error: Exception) -> None:
         if not isinstance(error, UnreachableError):
             self._refusing_ids.add(site_id)
-
-
-def list_core_routes(transport: Transport, fleet: Fleet, leader_id: str) -> list[tuple[str, Transport]]:
-    return list(CoreRoutes(transport, fleet, leader_id))

@@ -4,7 +4,6 @@ Every machine of a hub does this, because the core rejects duplicates. Staggered
 """
 
 import asyncio
-import contextlib
 from collections import deque
 from collections.abc import Iterable
 
@@ -31,7 +30,7 @@ from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.deltas.replica import DeltaReplica
 from cellcascade.hub.deltas.store import DeltaStore
 from cellcascade.hub.deltas.verdicts import Origin
-from cellcascade.link.relay import list_core_routes
+from cellcascade.link.relay import CoreRoutes
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport
 from cellcascade.link.upload import UploadChunk, UploadProgress, upload_payload
 from cellcascade.node.context import NodeContext
@@ -82,9 +81,11 @@ class DeltaSubmitter:
         own_id = self._context.fleet.get_hub(self._context.node_id).id
         hub_ids = sorted({header.acknowledgement.hub_id if header.acknowledgement else own_id for header in headers})
         offer = BatchOffer([header.id for header in headers], origin_hub_ids=hub_ids)
-        for site_id, transport in self._list_routes():
-            with contextlib.suppress(CallError):
+        for site_id, transport in (routes := self._list_routes()):
+            try:
                 return await transport.call_method(site_id, OFFER_BATCH, offer)
+            except CallError as error:
+                routes.record_error(site_id, error)
         return Overlap(is_complete=False)
 
     async def run(self) -> None:
@@ -94,7 +95,7 @@ class DeltaSubmitter:
         while True:
             start_s = loop.time()
             await sleep_interval(self._get_offer_interval_s)
-            for site_id, transport in self._list_routes():
+            for site_id, transport in (routes := self._list_routes()):
                 self._transport, route = transport, (site_id, transport is self._direct_transport)
                 try:
                     await self._offer_deltas(site_id)
@@ -106,6 +107,7 @@ class DeltaSubmitter:
                     break
                 except (CallError, OSError) as error:
                     failures.record_failure(error, site=site_id)
+                    routes.record_error(site_id, error)
                     if working_route in (None, route):  # The direct routes of a relayed hub fail every time.
                         self._postpone_takeover(start_s)
                         self._answers_expire_s = start_s = loop.time()
@@ -115,8 +117,8 @@ class DeltaSubmitter:
         fleet = self._context.fleet
         return max(fleet.deltas.offer_interval_s, fleet.release.generation_period_s / 100)
 
-    def _list_routes(self) -> list[tuple[str, Transport]]:
-        return list_core_routes(self._direct_transport, self._context.fleet, self._answer_source[0])
+    def _list_routes(self) -> CoreRoutes:
+        return CoreRoutes(self._direct_transport, self._context.fleet, self._answer_source[0])
 
     async def _report_inventory(self, site_id: str, is_due: bool) -> None:
         """Offer the stored generations until the core knows them, and merge the hub's horizon with the core's."""

@@ -80,6 +80,13 @@ def test_levels_need_the_same_encoding_in_all_gates_and_its_width():
         RowCodec(create_gates(PRIORITIES[1:]), FEATURE_COUNT)
 
 
+@pytest.mark.parametrize("level", [1, 3])
+def test_short_answer_has_a_probability_of_0_only_for_a_masked_class(level):
+    probabilities = np.float32([[1, 0, 1e-30] + [0] * 6])
+    decoded = decode_answers(encode_answers(probabilities, level), np.array([9]), 9, level)
+    assert np.array_equal(decoded == 0, probabilities == 0)
+
+
 @pytest.mark.parametrize(("level", "row_bytes", "max_error"), [(1, 128, 5e-4), (3, 64, 0.008)])
 def test_short_answers_keep_the_probabilities_and_each_failure(level, row_bytes, max_error):
     probabilities = np.random.default_rng(0).dirichlet([0.05] * 64, 500).astype(np.float32)

@@ -3,7 +3,8 @@
     levels 1 and 2:  a u16 probability for each class
     later levels:    a u8 square root of each probability
 
-The highest code marks a failed row. The others stand for the middle of their step, and the decoder normalizes them.
+The highest code marks a failed row, and 0 a masked class. The others stand for the middle of the step that they end,
+and the decoder normalizes them. The codes of release 0.5.0 are one lower.
 """
 
 import numpy as np
@@ -34,7 +35,8 @@ def encode_answers(probabilities: Floats, level: int) -> bytes:
     if (form := _FORMS.get(compute_class_bytes(probabilities.shape[1], level))) is None:
         return probabilities.tobytes()
     dtype, failure_code, power = form
-    return np.asarray(np.fmin(probabilities ** (1 / power) * (failure_code - 0.5), failure_code), dtype).tobytes()
+    codes = np.ceil(probabilities ** (1 / power) * (failure_code - 1))
+    return np.asarray(np.fmin(codes, failure_code), dtype).tobytes()
 
 
 def decode_answers(data: bytes, class_counts: NDArray[np.intp], column_count: int, level: int) -> Floats:
@@ -43,6 +45,6 @@ def decode_answers(data: bytes, class_counts: NDArray[np.intp], column_count: in
         return np.frombuffer(data, np.float32).reshape(-1, column_count)
     dtype, failure_code, power = form
     codes = np.frombuffer(data, dtype).reshape(-1, column_count)
-    values = np.where(codes == failure_code, np.nan, codes + 0.5) ** power
+    values = np.where(codes == failure_code, np.nan, np.maximum(codes - 0.5, 0)) ** power
     values *= np.arange(column_count) < class_counts[:, np.newaxis]
     return np.asarray(values / values.sum(axis=1, keepdims=True), np.float32)

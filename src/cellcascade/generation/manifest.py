@@ -111,6 +111,8 @@ class ReadBack(msgspec.Struct, frozen=True, array_like=True):
     """Those that are final, or that a hub is known to store."""
     pending_folds: tuple[int, ...] = ()
     """Those that are void if a recovery quorum lacks them."""
+    has_lost_hub: bool = False
+    """Whether a hub that may alone have stored a final fold was emptied or removed. An archive must then be read."""
 
     @property
     def is_forced(self) -> bool:
@@ -187,6 +189,8 @@ class Release(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
 
     A skipped epoch may have run earlier or later, so sequences do not order their commands.
     """
+    origin_token: int = 0
+    """Drawn by the fleet's first recovery, or 0. It tells an image without a generation from a rebuilt fleet."""
 
     def get_rollout(self, generation: int | None) -> Rollout | None:
         return self.rollout if self.rollout and self.rollout.generation == generation else None

@@ -31,7 +31,7 @@ RELEASE_RULES = _declare_rules(
     local="format_version",
     format="fleet_format stored_lineages",
     adopted="head branch_tips pending_folds jumps",
-    epoch="sequence hub_sets read_back",
+    epoch="sequence hub_sets read_back origin_token",
     copied="paused validation_rows min_generation requests",
 )
 STATE_RULES = _declare_rules(

@@ -4,6 +4,7 @@ import asyncio
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from cellcascade.admin.core_client import UnconfirmedError
 from cellcascade.delta.patch import apply_patch
@@ -100,6 +101,13 @@ async def exclude_hub(core, hub_id):
 async def get_condition(core, name):
     await asyncio.sleep(5)
     return core.nodes[await core.get_leader_id()].context.conditions.get(name)
+
+
+def set_expiry(core, is_enabled):
+    fleet = core.network.fleet
+    core.network.fleet = replace(fleet, release=replace(fleet.release, expire_branches=is_enabled))
+    for site_id in fleet.site_ids:
+        core.nodes[site_id].context.fleet = core.network.fleet
 
 
 def has_deltas(core):

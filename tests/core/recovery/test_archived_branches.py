@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from cellcascade.admin.backup import list_missing_content, restore_backup, write_backup
+from cellcascade.core.recovery.archived_ledgers import MARKER_FILE
 from cellcascade.core.store.ledger import Ledger
 from cellcascade.generation.signing import compute_manifest_hash, sign_record
 from cellcascade.lab.simulation.daemons import KEYRING, run_simulated_hub
@@ -23,6 +24,7 @@ from tests.core.recovery.support import (
     get_condition,
     has_deltas,
     restore_disks,
+    set_expiry,
     upload_delta,
 )
 from tests.core.support import MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
@@ -218,13 +220,6 @@ async def test_tip_is_read_although_an_import_after_exclude_has_drawn_another_fl
     await wait_until(lambda: delta.id in core.get_snapshot().ledger and not core.get_snapshot().state.get_read_back())
 
 
-def set_expiry(core, is_enabled):
-    fleet = core.network.fleet
-    core.network.fleet = replace(fleet, release=replace(fleet.release, expire_branches=is_enabled))
-    for site_id in fleet.site_ids:
-        core.nodes[site_id].context.fleet = core.network.fleet
-
-
 async def convert_to_release_0_5_0(core):
     """It named no archived tip in the release, and marked each only at the leading site. Return that site."""
     leader_id = await core.get_leader_id()
@@ -253,6 +248,22 @@ def test_backup_has_or_names_the_tips_of_release_0_5_0_without_the_archive_that_
         assert (number in index.branches, not list_missing_content(index)) == (has_other_site, has_other_site)
 
     run_test()
+
+
+@run_on_core(run_simulated_hub, core_ids=("east",), retained_generations=2, retained_branches=1)
+async def test_tip_of_release_0_5_0_whose_mark_was_lost_before_the_upgrade_is_marked_again(core):
+    delta, _, number = await archive_fold(core)
+    node = core.nodes[await convert_to_release_0_5_0(core)]
+    expected_names = node.archive.list_files("tips")
+    for name in (MARKER_FILE, *(f"tips/{name}" for name in expected_names if name.startswith(f"{number}."))):
+        del node.archive.files[name]
+    node.restart()
+    await asyncio.sleep(30)
+
+    restore_disks(core)
+    await asyncio.sleep(60)
+
+    assert delta.id in core.get_snapshot().ledger and node.archive.list_files("tips") == expected_names
 
 
 @pytest.mark.parametrize("loss", ["archive", "model", "receipt"])

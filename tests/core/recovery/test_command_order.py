@@ -36,9 +36,17 @@ def step_clock(core, offset_s):
     core.nodes["east"].clock_error_s = offset_s
 
 
-@pytest.mark.parametrize("fault", ["reboot", "disk loss"])
+UNRELATED_EPOCHS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no message passes between the two epochs, so only a clock orders them"
+)
+
+
+@pytest.mark.parametrize(
+    ("fault", "clock_step_s"),
+    [("reboot", 0), ("disk loss", 0), pytest.param("reboot", -YEAR_S, marks=UNRELATED_EPOCHS)],
+)
 @run_on_core(run_simulated_hub, core_ids=("east",), hub_ids=THREE_HUBS)
-async def test_command_of_an_excluded_epoch_does_not_undo_a_later_one_with_a_lower_sequence(core, fault):
+async def test_command_of_an_excluded_epoch_does_not_undo_a_later_one_with_a_lower_sequence(core, fault, clock_step_s):
     await core.client.publish_models(build_pair(1), True, True)
     disconnect_machines(core, LAST_MACHINE_IDS)
     await commit_unconfirmed(core.client.set_paused(False))
@@ -47,6 +55,7 @@ async def test_command_of_an_excluded_epoch_does_not_undo_a_later_one_with_a_low
     older_number = await core.client.publish_models(build_pair(2), True, True)
     await core.client.set_paused(False)
     disconnect_machines(core, MACHINE_IDS)
+    step_clock(core, clock_step_s)
     restore_disks(core)
     await core.client.roll_back(1)
     await core.client.set_paused(True)
@@ -124,12 +133,7 @@ async def test_backup_overrides_only_the_older_commands_of_a_fleet_that_boots_fr
     assert is_released(core, 1) and core.get_snapshot().state.paused != has_later_command
 
 
-IMAGE_WITHOUT_GENERATION = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an image without a generation counts as a rebuilt fleet"
-)
-
-
-@pytest.mark.parametrize("has_image_generation", [True, pytest.param(False, marks=IMAGE_WITHOUT_GENERATION)])
+@pytest.mark.parametrize("has_image_generation", [True, False])
 @run_on_core(run_simulated_hub, is_published=False, core_ids=("east",))
 async def test_pause_of_a_backup_overrides_the_older_command_of_an_image(core, has_image_generation):
     if has_image_generation:

@@ -19,12 +19,14 @@ from tests.core.recovery.support import (
     commit_unconfirmed,
     copy_disks,
     count_folds,
+    destroy_machines,
     disconnect_machines,
     exclude_hub,
     find_generation,
     get_condition,
     has_deltas,
     restore_disks,
+    set_expiry,
     upload_delta,
 )
 from tests.core.support import CORE_IDS, MACHINE_IDS, build_batch, build_delta, build_pair, wait_until
@@ -99,19 +101,55 @@ async def test_old_disk_loses_its_pending_fold_when_an_excluded_hub_returns_the_
     check_single_fold(core, delta)
 
 
-async def refold_without_other_hub(core, delta, has_archives=False):
-    """Lose the core and the hub `other`, and return the generation that then contains `delta`."""
-    for core_id in () if has_archives else CORE_IDS:
-        core.nodes[core_id].archive = VirtualDisk()
-    for machine_id in OTHER_MACHINE_IDS:
-        core.nodes[machine_id].process.kill()
+async def lose_core_and_other_hub(core, remedy="removal"):
+    """The hub `other` is removed after its exclusion, or is rebuilt before or after the recovery."""
+    destroy_machines(core, OTHER_MACHINE_IDS, is_replaced=remedy == "early rebuild")
     restore_disks(core)
     disconnect_machines(core, [])
-    await exclude_hub(core, "other")
+    await (core.client.get_current_status() if remedy == "early rebuild" else exclude_hub(core, "other"))
+    if remedy == "late rebuild":
+        destroy_machines(core, OTHER_MACHINE_IDS)
+    elif remedy == "removal":
+        core.network.fleet = replace(core.network.fleet, hubs=core.network.fleet.hubs[:1])
+        for core_id in CORE_IDS:
+            core.nodes[core_id].context.fleet = core.network.fleet
+
+
+def erase_archives(core):
     for core_id in CORE_IDS:
-        core.nodes[core_id].context.fleet = replace(core.network.fleet, hubs=core.network.fleet.hubs[:1])
+        core.nodes[core_id].archive = VirtualDisk()
+
+
+async def accept_loss_of_archives(core):
+    set_expiry(core, True)
+    await wait_until(lambda: not core.get_snapshot().state.get_read_back(), timeout_s=200)
+    set_expiry(core, False)
+
+
+async def refold_without_other_hub(core, delta, has_archives=False):
+    """Lose the core and the hub `other`, and return the generation that then contains `delta`."""
+    if not has_archives:
+        erase_archives(core)
+    await lose_core_and_other_hub(core)
+    if not has_archives:
+        await accept_loss_of_archives(core)
     await wait_until(lambda: not has_deltas(core), timeout_s=200)
     return await find_generation(core, delta)
+
+
+async def fold_at_other_hub(core):
+    """Return a delta that the hub `hub` still holds, and one of `other`, which alone stores their fold."""
+    await core.submit_batch(build_batch(only_copy := build_delta(1), hub_id="other"), machine_id="m3")
+    await fold_without_hub(core, delta := build_delta(0))
+    await core.wait_for_head(2)
+    await asyncio.sleep(10)
+    return delta, only_copy
+
+
+async def check_delta_is_held(core, delta):
+    await asyncio.sleep(3 * PERIOD_S)
+    assert has_deltas(core) and delta.id not in core.get_snapshot().ledger
+    assert "no reachable site has an archive from before" in await get_condition(core, "hubs_unread")
 
 
 @pytest.mark.parametrize("source", ["backup", "pinned backup", "old disks"])
@@ -128,7 +166,6 @@ async def test_source_with_the_only_copy_of_a_delta_duplicates_no_other(core, so
     number = await refold_without_other_hub(core, delta)
 
     if source == "old disks":
-        core.network.fleet = replace(core.network.fleet, hubs=core.network.fleet.hubs[:1])
         restore_disks(core, disks)
         await asyncio.sleep(60)
     else:
@@ -140,7 +177,7 @@ async def test_source_with_the_only_copy_of_a_delta_duplicates_no_other(core, so
     assert await count_folds(core, delta, build_pair(), number) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the towers must serve the newest rollback's target")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the operator has permitted the second fold")
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
 async def test_restored_rollback_to_a_fold_that_was_repeated_duplicates_no_delta(core):
     await fold_without_hub(core, delta := build_delta(0))
@@ -152,7 +189,7 @@ async def test_restored_rollback_to_a_fold_that_was_repeated_duplicates_no_delta
 
     await restore_backup(core.client, backup)
 
-    check_single_fold(core, delta)
+    assert len(list_folding_generations(core, delta)) == 1  # The rollback's lineage has a tip of its own.
 
 
 @pytest.mark.parametrize(
@@ -174,28 +211,50 @@ async def test_only_copy_of_a_delta_of_a_destroyed_hub_returns(core, source):
     assert list_folding_generations(core, only_copy) == [2]
 
 
+@pytest.mark.parametrize("has_rollback", [False, True])
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_fold_of_a_removed_hub_waits_for_its_backup_after_the_loss_of_the_archives(core, has_rollback):
+    delta, only_copy = await fold_at_other_hub(core)
+    if has_rollback:
+        await core.client.roll_back(1)
+        await core.client.roll_back(2)
+    await write_backup(core.client, backup := VirtualDisk())
+    erase_archives(core)
+    await lose_core_and_other_hub(core)
+    await check_delta_is_held(core, delta)
+
+    await restore_backup(core.client, backup)
+    await accept_loss_of_archives(core)
+
+    await wait_until(lambda: not has_deltas(core), timeout_s=200)
+    assert list_folding_generations(core, delta) == list_folding_generations(core, only_copy) == [2]
+
+
 @pytest.mark.parametrize(
-    "empty_ids",
+    ("empty_ids", "remedy"),
     [
-        ("east",),
-        ("west",),
-        pytest.param(
-            ("east", "west"),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record names such a fold"),
-        ),
+        (("east",), "removal"),
+        (("west",), "removal"),
+        (("east", "west"), "removal"),
+        (("east", "west"), "early rebuild"),
+        (("east", "west"), "late rebuild"),
+        ((), "early rebuild"),
     ],
 )
 @run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
-async def test_fold_of_a_removed_hub_is_not_repeated_while_archives_are_unmounted(core, empty_ids):
-    await core.submit_batch(build_batch(only_copy := build_delta(1), hub_id="other"), machine_id="m3")
-    await fold_without_hub(core, delta := build_delta(0))
-    await core.wait_for_head(2)
-    await asyncio.sleep(10)
+async def test_fold_of_a_lost_hub_is_not_repeated_while_archives_are_unmounted(core, empty_ids, remedy):
+    delta, only_copy = await fold_at_other_hub(core)
     for site_id in empty_ids:
         core.nodes[site_id].archive.is_mounted = False
 
-    await refold_without_other_hub(core, delta, has_archives=True)
+    await lose_core_and_other_hub(core, remedy)
+    if len(empty_ids) == 2:
+        await check_delta_is_held(core, delta)
+        restore_disks(core)  # Only the hubs' release then records the loss.
+        await check_delta_is_held(core, delta)
+        core.nodes["west"].archive.is_mounted = True
 
+    await wait_until(lambda: not has_deltas(core), timeout_s=200)
     assert list_folding_generations(core, delta) == list_folding_generations(core, only_copy) == [2]
 
 

@@ -41,9 +41,19 @@ from cellcascade.storage.disk import Disk
 ArchivedTip = tuple[int, str, BlobRef]
 """The generation, its fleet token and its ledger."""
 LIST_TIPS = Method("core.archived_tips.v1", int, list[ArchivedTip], (Role.CORE,))
-LIST_LAST_FOLDS = Method("core.archived_last_folds.v1", int, list[int], (Role.CORE,))
-"""Returns the folds in the site's archive, from a number on, that no other one extends."""
 MAX_TIPS_PER_CALL = 256
+MARKER_FILE = "in-use"
+"""Written only while no read-back is open. So a read-back finds it in neither a new nor an unmounted archive."""
+
+
+class LastFolds(msgspec.Struct, frozen=True):
+    numbers: list[int]
+    """The folds in the site's archive, from the requested number on, that no other one extends."""
+    has_marker: bool | None
+    """Whether the archive has MARKER_FILE; None if the site runs without an archive."""
+
+
+LIST_LAST_FOLDS = Method("core.archived_last_folds.v1", int, LastFolds, (Role.CORE,))
 
 
 class ArchivedLedgers:
@@ -55,6 +65,8 @@ class ArchivedLedgers:
         self._replica = replica
         self._keyring = keyring
         self._marked_numbers: set[int] = set()
+        self._marked_head = 0
+        """The head at which `mark_archive` last ran. The volume may be replaced while the site runs."""
         self._next_copy_s = 0.0
         """When to ask the other site for the marks of release 0.5.0."""
         self._checked_tips: object = None
@@ -104,27 +116,59 @@ class ArchivedLedgers:
                 problems[site_id] = f"{site_id}: {error}"
         return found, problems
 
-    async def list_unmarked_folds(self, base: Snapshot) -> list[tuple[Signed, str]]:
+    async def list_unmarked_folds(self, base: Snapshot, is_required: bool) -> list[tuple[Signed, str]]:
         """Return the last fold of each archived branch that has not left the core, with its site; newest first.
 
-        The other site is skipped if it is down, because it may be destroyed.
+        With `is_required`, raise RetryLaterError unless one site has an archive from before the recovery, or none has
+        an archive. The other site is otherwise skipped if it is down, because it may be destroyed.
         """
         context, call_method, timeout_s = self._context, self._transport.call_method, 2 * READ_TIMEOUT_S
         min_number = min(base.ledger.get_horizon(hub.id) for hub in context.fleet.hubs)
         departed = {number for _, (number, _, _) in (await self.list_tips())[0]}
+        markers = dict.fromkeys(context.fleet.site_ids, False) | {context.node_id: await self._read_marker()}
         own_folds = await self._read_own_folds(min_number)
         found = [(key, signed, context.node_id) for key, signed in own_folds.items() if key not in departed]
         for site_id in set(context.fleet.site_ids) - {context.node_id}:
             with contextlib.suppress(CallError):
-                numbers = await call_method(site_id, LIST_LAST_FOLDS, min_number, timeout_s)
-                for number in sorted(set(numbers) - departed - own_folds.keys()):
+                folds = await call_method(site_id, LIST_LAST_FOLDS, min_number, timeout_s)
+                for number in sorted(set(folds.numbers) - departed - own_folds.keys()):
                     with contextlib.suppress(RejectedError):  # Its manifest is damaged.
                         signed = await call_method(site_id, READ_SIGNED_MANIFEST, number, timeout_s)
                         found.append((number, signed, site_id))
+                markers[site_id] = folds.has_marker
+        if is_required and set(markers.values()) - {None} == {False} and not context.fleet.release.expire_branches:
+            raise RetryLaterError(
+                "a lost hub may have had the only copy of a fold, and no reachable site has an archive from before the "
+                "recovery; mount one, or if they are lost, run `cellcascade restore` with the newest backup and then "
+                "set release.expire_branches"
+            )
         return [(signed, site_id) for _, signed, site_id in sorted(found, key=lambda item: -item[0])]
 
-    async def _handle_last_folds(self, peer: Peer, min_number: int) -> list[int]:
-        return list(await self._read_own_folds(min_number))
+    async def _handle_last_folds(self, peer: Peer, min_number: int) -> LastFolds:
+        has_marker = await self._read_marker()
+        return LastFolds(list(await self._read_own_folds(min_number)), has_marker)
+
+    async def _read_marker(self) -> bool | None:
+        archive = self._context.archive
+        return await asyncio.to_thread(archive.get_size, MARKER_FILE) is not None if archive else None
+
+    async def mark_archive(self) -> None:
+        """Write MARKER_FILE, and the marks that release 0.5.0 has written only at the leading site, or has lost."""
+        archive, snapshot = self._context.archive, self._replica.snapshot
+        head = snapshot.state.release.head
+        if not (archive and snapshot.is_current and head != self._marked_head) or snapshot.state.get_read_back():
+            return
+        has_marker = await self._read_marker()
+        if commands.has_unnamed_tips(snapshot.state.release) and not has_marker:
+            folds, snapshot = await self._read_own_folds(0), self._replica.snapshot
+            if not snapshot.is_current or snapshot.state.get_read_back():
+                return
+            retained = [snapshot.manifests[number] for number in snapshot.state.retained]
+            kept = {number for item in retained for number in (item.weights_source, item.weights_parent)}
+            await asyncio.to_thread(_write_marks, archive, folds.keys() - kept)
+        if not has_marker:
+            await asyncio.to_thread(archive.write_file, MARKER_FILE, b"")
+        self._marked_head = head
 
     async def _read_own_folds(self, min_number: int) -> dict[int, Signed]:
         archive = self._context.archive

@@ -159,8 +159,11 @@ class BackupService:
         if missing := await blobs.list_missing(index.blobs):
             return RestoreProgress(missing=missing)
         self._leadership.check_can_commit()
-        head = self._replica.snapshot.head
-        self._coordinator.require_epoch_above(state.release, head is not None and head.provenance.fleet_token in tokens)
+        head, origin_token = self._replica.snapshot.head, self._replica.snapshot.state.release.origin_token
+        is_own_fleet = 0 < origin_token == state.release.origin_token or (
+            head is not None and head.provenance.fleet_token in tokens
+        )
+        self._coordinator.require_epoch_above(state.release, is_own_fleet)
         try:
             async with asyncio.timeout(REPLICATION_STEP_S):
                 last_version = self._replica.snapshot.record.version + PINNED_VERSION_COUNT

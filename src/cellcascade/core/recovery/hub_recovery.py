@@ -38,6 +38,7 @@ from cellcascade.node.context import NodeContext
 from cellcascade.storage.watermarked_file import Freshness
 
 _MANIFESTS_PER_REQUEST = 64
+MAX_ORIGIN_TOKEN = (1 << 32) - 1
 
 
 @dataclasses.dataclass
@@ -130,6 +131,7 @@ class HubRecovery:
             hub_sets=survey.select_hub_sets(),
             read_back=read_back,
             skipped_ranges=skipped,
+            origin_token=survey.highest.origin_token or 1 + promise.token % MAX_ORIGIN_TOKEN,
         )
         return replace(state, release=release, promise=promise, min_generation=epoch, unread_hub_ids=unread_ids)
 
@@ -251,9 +253,10 @@ def _plan_read_back(survey: Survey, epoch: int) -> ReadBack:
     """Only a quorum's newest release names every final fold. Release 0.4.3 made no fold final."""
     highest = survey.highest
     earlier = highest.read_back or ReadBack(epoch, highest.min_generation)
+    has_lost_hub = earlier.has_lost_hub or survey.has_lost_hub()
     if survey.is_forced() or survey.has_unknown_epoch() or earlier.is_forced or not highest.hub_sets:
-        return ReadBack(epoch, tips=tuple(sorted({*earlier.tips, *highest.branch_tips})))
+        return ReadBack(epoch, tips=tuple(sorted({*earlier.tips, *highest.branch_tips})), has_lost_hub=has_lost_hub)
     stored = {number for answer in survey.answers.values() for number in answer.generations}
     pending = {*earlier.pending_folds, *highest.pending_folds}
     tips = {*earlier.tips, *highest.branch_tips, *(pending & stored)}
-    return ReadBack(epoch, earlier.first_number, tuple(sorted(tips)), tuple(sorted(pending - tips)))
+    return ReadBack(epoch, earlier.first_number, tuple(sorted(tips)), tuple(sorted(pending - tips)), has_lost_hub)

@@ -62,13 +62,15 @@ class InventoryService:
         """The machines that have offered each generation that the core needs. They repeat their offers."""
         self._min_generation = 0
         self._min_generation_s = 0.0
-        """Identifies the recovery to which the next three fields belong, and the time at which this site saw it."""
+        """Identifies the recovery to which the next four fields belong, and the time at which this site saw it."""
         self._needed_offers: dict[str, list[int]] = {}
         """For each machine whose last inventory was complete, the generations in it that the core needs."""
         self._redundant_numbers: set[int] = set()
         """The offered folds that have no delta which the core lacks."""
         self._declined_heads: dict[int, int] = {}
         """For each declined offer, the head at that time. A later fold may make it redundant."""
+        self._has_rebuilt_hub = False
+        """Whether an unread hub has reported that it may have lost its disks."""
         self._missing_lineages: dict[str, set[int]] = {}
         """By machine, the lineages of its deltas of which the core had no generation."""
         router.add_handler(REPORT_INVENTORY, self._handle_inventory)
@@ -76,8 +78,8 @@ class InventoryService:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(repeat_step(self._context, self.archived_tips.mark_tips, "archive_failed"))
-            tasks.create_task(repeat_step(self._context, self._forget_lost_tips, "archive_failed"))
+            for step in (self.archived_tips.mark_tips, self.archived_tips.mark_archive, self._forget_lost_tips):
+                tasks.create_task(repeat_step(self._context, step, "archive_failed"))
             for step in (self._adopt_newest_offer, self._adopt_archived_base, self._update_unread_hubs):
                 tasks.create_task(repeat_step(self._context, step, "generation_adoption_failed"))
 
@@ -97,6 +99,7 @@ class InventoryService:
         if (min_generation := self._replica.snapshot.state.min_generation) != self._min_generation:
             self._min_generation, self._min_generation_s = min_generation, asyncio.get_running_loop().time()
             self._needed_offers, self._redundant_numbers, self._declined_heads = {}, set(), {}
+            self._has_rebuilt_hub = False
 
     async def _update_unread_hubs(self) -> None:
         """Two machines of a hub store each generation for which it has deleted a delta, so any two offer them all.
@@ -107,6 +110,12 @@ class InventoryService:
         base, fleet, state = self._replica.snapshot, self._context.fleet, self._replica.snapshot.state
         if not (self._leadership.can_commit() and (read_back := state.get_read_back())):
             self._context.set_condition(UNREAD_CONDITION_NAME, None)
+            return
+        is_hub_lost = self._has_rebuilt_hub or not fleet.hubs_by_id.keys() >= set(state.unread_hub_ids)
+        if is_hub_lost and read_back.is_forced and not read_back.has_lost_hub:
+            await self._replica.commit_state(
+                base, state.update_release(read_back=replace(read_back, has_lost_hub=True))
+            )
             return
         unread_ids = self._list_unread_hubs(state, {key for key, numbers in self._needed_offers.items() if not numbers})
         if not unread_ids or self._has_read_final_folds(base, read_back, unread_ids):
@@ -124,15 +133,20 @@ class InventoryService:
             await self._replica.commit_state(base, replace(state, unread_hub_ids=unread_ids))
 
     async def _finish_read_back(self, base: Snapshot, read_back: ReadBack) -> None:
-        """Until a tip has left the core, an archive that cannot be read holds no deltas back."""
+        """An archive that cannot be read holds deltas back only if a tip has left the core, or a hub is lost."""
+        folds = []
         try:
             archived = await self.archived_tips.read_ledger(base)
+            has_all_tips = all(self._is_known(base, number) for number in read_back.tips)
+            if read_back.is_forced or read_back.has_lost_hub or not has_all_tips:
+                # A core that has recovered no generation has no base for the deltas that it would fold again.
+                is_required = read_back.has_lost_hub and base.state.recovered_release.released > 0
+                folds = await self.archived_tips.list_unmarked_folds(base, is_required)
         except RetryLaterError as error:
             explanation = f"{error}; hubs hold the deltas from before generation {read_back.end_number}"
             self._context.set_condition(UNREAD_CONDITION_NAME, explanation)
             raise
-        if read_back.is_forced or not all(self._is_known(base, number) for number in read_back.tips):
-            await self._adopt_archived_folds(read_back)
+        await self._adopt_archived_folds(read_back, folds)
         if (base := self._replica.snapshot).state.get_read_back() != read_back:  # Another recovery has followed.
             return
         state = replace(base.state, unread_hub_ids=(), covered_archived_tips=base.state.release.archived_tips)
@@ -144,10 +158,10 @@ class InventoryService:
             await self._replica.commit_state(base, base.state)
         self._context.log.emit_event("read_back_finished")
 
-    async def _adopt_archived_folds(self, read_back: ReadBack) -> None:
-        """Read the final folds that only removed hubs and an archive have, before their deltas are folded again."""
+    async def _adopt_archived_folds(self, read_back: ReadBack, folds: list[tuple[Signed, str]]) -> None:
+        """Read the final folds that only lost hubs and an archive have, before their deltas are folded again."""
         context, replica = self._context, self._replica
-        for signed, site_id in await self.archived_tips.list_unmarked_folds(replica.snapshot):
+        for signed, site_id in folds:
             source = ArchiveSource(context, self._transport, site_id)
             with contextlib.suppress(InputError):  # It is damaged, or from another deployment.
                 manifest, released = verify_record(signed, Manifest, self._keyring), replica.snapshot.released
@@ -206,6 +220,7 @@ class InventoryService:
         horizon = max(inventory.horizon, replica.horizons.get(hub_id, 0))
         replica.horizons = replica.horizons | {hub_id: horizon}  # A commit's thread may read the old dictionary.
         self._follow_recovery()
+        self._has_rebuilt_hub |= inventory.first_head >= state.min_generation and hub_id in state.unread_hub_ids
         heads, read_back = snapshot.find_lineage_heads(), state.get_read_back()
         missing_lineages = self._missing_lineages[peer.node_id] = set(inventory.lineages) - heads.keys()
         awaited = self._list_awaited_lineages()

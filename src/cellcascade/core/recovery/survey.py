@@ -83,6 +83,12 @@ class Survey:
         """Return whether the hubs that have kept their records are a recovery quorum."""
         return all(has_recovery_quorum(hub_ids, self.coverage.readable_ids) for hub_ids in self.hub_sets)
 
+    def has_lost_hub(self) -> bool:
+        """Return whether a write quorum may have stored a fold that no hub of the fleet file still has."""
+        emptied_ids = self.coverage.complete_ids - self.coverage.readable_ids
+        is_lost = any(key in emptied_ids or key not in self._fleet.hubs_by_id for key in list_members(self.hub_sets))
+        return is_lost and not self.has_readable_quorum()
+
     def has_unknown_epoch(self) -> bool:
         """Return whether a tower has seen an epoch that only absent hubs have recorded, as after `exclude`."""
         return self.tower_number >= epochs.select_epoch(max(self.highest.head, self.records.epoch))

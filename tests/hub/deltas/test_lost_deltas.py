@@ -145,7 +145,6 @@ async def test_delta_that_becomes_stale_during_the_lookup_is_not_admitted(cluste
     assert cluster.list_events("delta_admitted") == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table that matches its restored watermark is trusted")
 @run_on_cluster
 async def test_snapshot_of_one_machine_contradicts_no_acknowledgement(cluster):
     node = cluster.nodes["a"]
@@ -167,6 +166,13 @@ async def test_snapshot_of_one_machine_contradicts_no_acknowledgement(cluster):
     await asyncio.sleep(PERIOD_S)
     with contextlib.suppress(RetryLaterError):  # Only the absent machine has the verdict.
         assert (await cluster.send_chunk("a", chunk)).result is None
+    cluster.set_settings(verdict_retention_generations=4)
+    await asyncio.sleep(3 * PERIOD_S)
+    assert cluster.core_horizon <= 10, "the absent machine would delete the only copy"
+
+    cluster.nodes["b"].restart()
+    await asyncio.sleep(3 * PERIOD_S)
+    assert cluster.list_folded_ids() == [chunk.header.id]
 
 
 @run_on_cluster

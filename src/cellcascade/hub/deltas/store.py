@@ -47,7 +47,9 @@ class DeltaStore:
         self.screening = HubScreening(context)
         self._context = context
         self._get_generation_bytes = get_generation_bytes
-        self._file = WatermarkedFile(context.disk, context.watermark, VERDICTS_NAME, VerdictTable, context.random)
+        # A snapshot of the machine restores a persistent watermark together with the table that it matches.
+        watermark = context.volatile if context.has_restorable_watermark else context.watermark
+        self._file = WatermarkedFile(context.disk, watermark, VERDICTS_NAME, VerdictTable, context.random)
         self._copy_locks = weakref.WeakValueDictionary[DeltaId, asyncio.Lock]()
         self._is_current = False
         self._deferred_bytes = 0

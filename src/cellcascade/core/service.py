@@ -6,6 +6,7 @@ from functools import partial
 from cellcascade.core.audit import log_rejection
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.folding.batch_intake import BatchIntake
+from cellcascade.core.folding.outlier_refusals import OutlierRefusals
 from cellcascade.core.folding.round_committer import RoundCommitter
 from cellcascade.core.format_gate import FormatGate
 from cellcascade.core.operator_gate import OperatorGate
@@ -55,7 +56,8 @@ class CoreService:
         leadership = Leadership(context, store, replica, count_towers, lambda: keyring.can_sign() and gate.can_lead())
         self.fleet_status.is_leader = leadership.is_leader
         site_router = self.operator_gate = OperatorGate(site_router, leadership)
-        intake = BatchIntake(context, site_router, replica, leadership, self.fleet_status)
+        outliers = OutlierRefusals(context, transport, site_router)
+        intake = BatchIntake(context, site_router, replica, leadership, self.fleet_status, outliers)
         releaser = Releaser(context, replica, leadership, self.fleet_status)
         importer = Importer(context, site_router, replica, leadership, releaser)
         self.get_status = OperatorService(
@@ -93,6 +95,7 @@ class CoreService:
                 PendingImports(context, replica, leadership, importer).run,
                 BranchLimit(context, replica, leadership).run,
                 inventory.run,
+                outliers.run,
                 coordinator.run,
                 RoundCommitter(context, replica, leadership, self.fleet_status, intake, importer, releaser).run,
                 releaser.run,

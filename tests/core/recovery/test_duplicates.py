@@ -38,14 +38,22 @@ def list_folding_generations(core, delta):
     return [number for number in numbers if delta.id in {entry.id for entry in core.read_receipt(number).entries}]
 
 
-def check_single_fold(core, delta):
+def list_containing_tips(core, delta):
     snapshot = core.get_snapshot()
-    tips = [
+    return [
         tip
         for tip in snapshot.state.branch_tips
         if delta.id in decode_ledger(core.read_blob(snapshot.manifests[tip].ledger), tip)
     ]
-    assert len(tips) == 1 and len(list_folding_generations(core, delta)) <= 1
+
+
+def list_containing_weights(core, delta):
+    """A rollback's lineage has a tip of its own, which repeats the weights of its target."""
+    return {core.get_snapshot().manifests[tip].weights_source for tip in list_containing_tips(core, delta)}
+
+
+def check_single_fold(core, delta):
+    assert len(list_containing_tips(core, delta)) == 1 and len(list_folding_generations(core, delta)) <= 1
 
 
 async def fold_without_hub(core, delta):
@@ -189,7 +197,7 @@ async def test_restored_rollback_to_a_fold_that_was_repeated_duplicates_no_delta
 
     await restore_backup(core.client, backup)
 
-    assert len(list_folding_generations(core, delta)) == 1  # The rollback's lineage has a tip of its own.
+    assert len(list_containing_weights(core, delta)) == 1
 
 
 @pytest.mark.parametrize(
@@ -227,6 +235,7 @@ async def test_fold_of_a_removed_hub_waits_for_its_backup_after_the_loss_of_the_
     await accept_loss_of_archives(core)
 
     await wait_until(lambda: not has_deltas(core), timeout_s=200)
+    assert list_containing_weights(core, delta) == {2}
     assert list_folding_generations(core, delta) == list_folding_generations(core, only_copy) == [2]
 
 

@@ -9,6 +9,7 @@ import msgspec
 
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.core.folding.delta_reports import DeltaReports
+from cellcascade.core.folding.outlier_refusals import OutlierRefusals
 from cellcascade.core.folding.refused_batches import RefusedBatches
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
@@ -59,11 +60,18 @@ class _Upload:
 
 class BatchIntake:
     def __init__(
-        self, context: NodeContext, router: Router, replica: Replica, leadership: Leadership, status: FleetStatus
+        self,
+        context: NodeContext,
+        router: Router,
+        replica: Replica,
+        leadership: Leadership,
+        status: FleetStatus,
+        outliers: OutlierRefusals,
     ) -> None:
         self._context = context
         self._replica = replica
         self._leadership = leadership
+        self._outliers = outliers
         self._open_rounds: dict[int, Round] = {}
         """By lineage, oldest round first."""
         self._closed_round: Round | None = None
@@ -156,6 +164,8 @@ class BatchIntake:
                     await self._replica.commit_state(base, msgspec.structs.replace(base.state, collector_id=node_id))
 
     async def _handle_offer(self, peer: Peer, offer: BatchOffer) -> Overlap:
+        await self._outliers.store_refusals(offer.refusals)
+        outliers = [] if offer.holder_ids else await self._outliers.list_refusals(offer.delta_ids)
         await self._fence_other_site()
         overlap = self._find_overlap(offer.delta_ids)
         known_ids = {*overlap.folded, *overlap.queued}
@@ -171,7 +181,7 @@ class BatchIntake:
         queued_ids = overlap.queued + [delta_id for delta_id in overlap.folded if delta_id in pending_ids]
         horizons = {hub_id: ledger.get_horizon(hub_id) for hub_id in offer.origin_hub_ids}
         is_complete = snapshot.state.get_read_back() is None
-        refusals = self.reports.list_refusals(offer.delta_ids)
+        refusals = list(dict.fromkeys((*self.reports.list_refusals(offer.delta_ids), *outliers)))
         saved_ids = [] if offer.holder_ids else self.reports.list_saved_ids(offer.delta_ids)
         required = release.list_required_generations()
         return Overlap(folded_ids, queued_ids, required, horizons, is_complete, refusals, saved_ids)

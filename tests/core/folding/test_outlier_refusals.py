@@ -1,0 +1,40 @@
+"""The core recalls the refusal of an outlier, which a rebuilt hub cannot derive again."""
+
+import asyncio
+
+import pytest
+
+from cellcascade.delta.messages import OFFER_BATCH, BatchOffer
+from cellcascade.delta.records import Refusal, RefusalReason
+from cellcascade.link.rpc import RetryLaterError
+from tests.core.support import build_delta
+from tests.core.virtual_core import run_on_core
+
+REFUSAL = Refusal(build_delta(0).id, RefusalReason.OUTLIER)
+
+
+async def send_offer(core, offer):
+    return await core.nodes["m0"].call_method(await core.get_leader_id(), OFFER_BATCH, offer)
+
+
+@pytest.mark.parametrize("fault", ["restart", "loss of the leader"])
+@run_on_core()
+async def test_refusal_outlasts_the_process_that_received_it(core, fault):
+    await send_offer(core, BatchOffer([], [REFUSAL]))
+    if fault == "restart":
+        for site_id in core.network.fleet.site_ids:
+            core.nodes[site_id].lose_power()
+            core.nodes[site_id].restart()
+    else:
+        await asyncio.sleep(5)
+        core.nodes[await core.get_leader_id()].power_off()
+    await asyncio.sleep(30)
+
+    assert (await send_offer(core, BatchOffer([REFUSAL.id, build_delta(1).id]))).refusals == [REFUSAL]
+
+
+@run_on_core(core_ids=("east",))
+async def test_site_confirms_no_refusal_that_it_cannot_store(core):
+    core.nodes["east"].disk.is_full = True
+    with pytest.raises(RetryLaterError, match="cannot write outlier-refusals"):
+        await send_offer(core, BatchOffer([], [REFUSAL]))

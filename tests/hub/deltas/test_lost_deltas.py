@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+from unittest import mock
 
 import msgspec
 import pytest
 
 from cellcascade.delta.records import Refusal, RefusalReason
 from cellcascade.delta.upload import RESUBMIT_DELTA, UPLOAD_DELTA
+from cellcascade.hub.deltas.screening import HubScreening
 from cellcascade.link.rpc import CallError, RetryLaterError
 from cellcascade.link.upload import UploadChunk
 from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, run_on_cluster
@@ -104,10 +106,20 @@ async def test_rebuilt_hub_repeats_a_refusal_that_the_core_knows(cluster):
     assert await offer_refused_delta_to_rebuilt_hub(cluster, True) is RefusalReason.OUTLIER
 
 
-@pytest.mark.xfail(strict=True, reason="only the leading site's memory recalls a refusal after the hub's loss")
+@pytest.mark.parametrize("has_core", [False, True])
 @run_on_cluster
-async def test_rebuilt_hub_repeats_a_refusal_that_the_core_has_forgotten(cluster):
-    assert await offer_refused_delta_to_rebuilt_hub(cluster, False) is RefusalReason.OUTLIER
+async def test_rebuilt_hub_contradicts_no_refusal_of_an_outlier(cluster, has_core):
+    await asyncio.sleep(PERIOD_S)
+    set_uplink(cluster, has_core)
+    chunk, results = build_chunk(10), []
+    with mock.patch.object(HubScreening, "screen_delta", return_value="its labels"), contextlib.suppress(CallError):
+        results.append((await cluster.send_chunk("a", chunk)).result)
+    erase_machines(cluster, MACHINE_IDS)
+    set_uplink(cluster, True)
+
+    results.append(await offer_refused_delta_to_rebuilt_hub(cluster, False))
+
+    assert results == ([RefusalReason.OUTLIER] * 2 if has_core else [None])
 
 
 @run_on_cluster

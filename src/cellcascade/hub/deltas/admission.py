@@ -217,7 +217,7 @@ class DeltaAdmission:
             self._uploads.pop(peer.node_id, None)
             verdict = await self._replica.replicate_delta(header.id)
         if reason := verdict.reason:
-            self._submitter.refusals.append(Refusal(header.id, reason))
+            await self._submitter.forward_refusal(Refusal(header.id, reason))
             self._context.metrics[f"deltas_refused_total:{reason}"] += 1
             return DeltaProgress(result=reason)
         self._context.log.emit_event("delta_saved", delta_id=str(header.id))

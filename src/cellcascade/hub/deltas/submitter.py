@@ -22,7 +22,7 @@ from cellcascade.delta.messages import (
     InventoryStatus,
     Overlap,
 )
-from cellcascade.delta.records import Delta, DeltaId, Refusal
+from cellcascade.delta.records import Delta, DeltaId, Refusal, RefusalReason
 from cellcascade.delta.upload import DeltaHeader
 from cellcascade.generation.jumps import list_admissible_bases
 from cellcascade.generation.view import GenerationView
@@ -81,12 +81,22 @@ class DeltaSubmitter:
         own_id = self._context.fleet.get_hub(self._context.node_id).id
         hub_ids = sorted({header.acknowledgement.hub_id if header.acknowledgement else own_id for header in headers})
         offer = BatchOffer([header.id for header in headers], origin_hub_ids=hub_ids)
+        return await self._send_offer(offer) or Overlap(is_complete=False)
+
+    async def forward_refusal(self, refusal: Refusal) -> None:
+        """Screening cannot be repeated after the loss of the hub, so the core must first store an outlier's refusal."""
+        if refusal.reason is not RefusalReason.OUTLIER:
+            self.refusals.append(refusal)
+        elif await self._send_offer(BatchOffer([], [refusal])) is None:
+            raise RetryLaterError(f"the core has not stored the verdict on {refusal.id}")
+
+    async def _send_offer(self, offer: BatchOffer) -> Overlap | None:
         for site_id, transport in (routes := self._list_routes()):
             try:
                 return await transport.call_method(site_id, OFFER_BATCH, offer)
             except CallError as error:
                 routes.record_error(site_id, error)
-        return Overlap(is_complete=False)
+        return None
 
     async def run(self) -> None:
         await self._replica.loaded.wait()

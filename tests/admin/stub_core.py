@@ -11,11 +11,12 @@ from cellcascade.admin.push import Push
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.operator_messages import GET_STATUS, CoreStatus
 from cellcascade.link.rpc import UnreachableError
-from cellcascade.node.key_cutoff import KeyCutoff
+from cellcascade.node.key_cutoff import ClockReading, KeyCutoff
 from cellcascade.settings import messages
 from cellcascade.settings.encoding import decode_fleet, decode_settings, encode_fleet
 
 FLEET = read_inventory(EXAMPLE_INVENTORY_PATH).fleet
+CUTOFF = KeyCutoff(5, (ClockReading(7, 100.0),))
 
 
 class StubCore:
@@ -62,7 +63,7 @@ class StubCore:
                 package = self.packages[max(reversed(versions), key=versions.get)] if versions else None
                 fleet, counts = encode_fleet(self.get_fleet()), self.registered_counts
                 return messages.CoreSettings(
-                    version, fleet, package, nonce=self.nonce, registered_counts=counts, cutoff=KeyCutoff(5, 0.0)
+                    version, fleet, package, nonce=self.nonce, registered_counts=counts, cutoff=CUTOFF
                 )
             case messages.GET_PROGRESS:
                 node_versions = dict.fromkeys(self.get_fleet().node_ids, version) | self.reported_versions

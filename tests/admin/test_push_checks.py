@@ -420,11 +420,13 @@ async def test_first_push_of_a_pulled_directory_confirms_the_revocations_of_the_
 
 
 async def test_hubs_get_the_moment_of_each_revocation_of_a_machine_also_from_a_pulled_directory(core):
-    old, serial, start_s = core.copy_directory("old"), read_serial(core.directory, "hub-1-a"), time.time()
+    old, serial, start_s = core.copy_directory("old"), read_serial(core.directory, "hub-1-a"), time.monotonic()
     await core.push(lambda deployment: list(map(deployment.revoke_credentials, ["hub-1-a", "tower-1"])))
     cutoffs = core.get_settings("hub-1").key_cutoffs
     assert cutoffs.keys() == {serial, format_group_serial("hub-1-a", 0)}
-    assert cutoffs[serial].head == 5 and start_s <= cutoffs[serial].time_s <= time.time()
+    (reading,) = cutoffs[serial].readings
+    assert (cutoffs[serial].head, reading.clock_id) == (5, 7)
+    assert 100 < reading.time_s <= 100 + 1.25 * (time.monotonic() - start_s)
     await core.pull(old)
     await core.push(directory=old)
     assert core.get_settings("hub-1").key_cutoffs == cutoffs

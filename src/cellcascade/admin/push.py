@@ -92,7 +92,7 @@ class Push:
         """The confirmed version of each node that has reported a problem with its settings during this command."""
         self._restored_version: int | None = None
         self._registered_counts: dict[str, int] = {}
-        self._cutoff = KeyCutoff(None, 0.0)
+        self._cutoff, self._cutoff_request_s = KeyCutoff(None), 0.0
         self._standby_trial_ids: set[str] = set()
 
     async def push_settings(self, force: bool = False, is_restore: bool = False) -> PushResult:
@@ -317,6 +317,7 @@ class Push:
             upgraded_ids.append(core_id)
             return response, settings
 
+        self._cutoff_request_s = asyncio.get_running_loop().time()
         results, _ = await call_majority(deployment.fleet, read_settings)
         version, newest = max(
             [(settings.version if settings else 0, response) for response, settings in results],
@@ -333,7 +334,7 @@ class Push:
         self._registered_counts = dict(sorted(counts, key=lambda entry: entry[1]))
         cutoffs = [response.cutoff for response, _ in results]
         head = max((cutoff.head for cutoff in cutoffs if cutoff.head is not None), default=None)
-        self._cutoff = KeyCutoff(head, max(cutoff.time_s for cutoff in cutoffs))
+        self._cutoff = KeyCutoff(head, tuple(reading for cutoff in cutoffs for reading in cutoff.readings))
         await self._wait_for_first_reports(max(response.report_delay_s for response, _ in results))
         return newest
 
@@ -573,7 +574,8 @@ class Push:
         self._version += 1
         push_id = state.push_ids[self._version] = secrets.token_hex(16)
         hub_ids = state.list_forwarding_hubs(fleet)
-        state.add_key_cutoffs(deployment, replace(self._cutoff, time_s=max(self._cutoff.time_s, time.time())))
+        elapsed_s = asyncio.get_running_loop().time() - self._cutoff_request_s
+        state.add_key_cutoffs(deployment, self._cutoff.advance_time(elapsed_s))
         packages = build_packages(
             deployment,
             fleet,

@@ -37,7 +37,7 @@ def add_release_handlers(
                 client.refresh_answer(peer.node_id)
                 raise RetryLaterError(f"the core lacks release {sequence}, and has yet to recover")
         max_poll_interval_s = len(context.fleet.machines_by_id) / SPARE_POLLS_PER_S
-        return CoreRelease(snapshot.signed_release, None, max_poll_interval_s, context.get_unix_time_s())
+        return CoreRelease(snapshot.signed_release, None, max_poll_interval_s, context.read_clock())
 
     router.add_handler(POLL_CORE, handle_poll)
     add_manifest_handler(router, lambda number: replica.snapshot.signed_manifests.get(number))

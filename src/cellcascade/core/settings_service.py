@@ -230,7 +230,7 @@ class CoreSettingsService(SettingsSync):
             self._statements.nonce,
             max(report_time - asyncio.get_running_loop().time(), 0.0) if is_awaiting else 0.0,
             state.tower_registry.rehome_counts,
-            KeyCutoff(head or None, self._context.get_unix_time_s()),
+            KeyCutoff(head or None, (self._context.read_clock(),) if self._context.node_id in fleet.site_ids else ()),
         )
 
     async def _get_progress(self, peer: Peer, request: Empty) -> dict[str, NodeProgress]:

@@ -10,6 +10,7 @@ from cellcascade.config.fleet import NodeId, Role
 from cellcascade.delta.records import DeltaId, RefusalReason
 from cellcascade.link.rpc import Empty, Method, Priority
 from cellcascade.link.upload import UploadChunk, UploadProgress
+from cellcascade.node.key_cutoff import ClockReading
 from cellcascade.storage.blob_ref import BlobRef
 
 Incarnations = Annotated[tuple[int, ...], msgspec.Meta(max_length=3)]
@@ -26,8 +27,8 @@ class Acknowledgement(msgspec.Struct, frozen=True, array_like=True):
     lineage: int
     signature: Annotated[bytes, msgspec.Meta(max_length=4096)]
     """The machine's signature of `DeltaHeader.encode_statement`."""
-    time_s: float = 0.0
-    """A lower bound of the first acknowledgement's Unix time, for `KeyCutoff`. 0 if it precedes any revocation."""
+    core_time: ClockReading | None = None
+    """A lower bound of the first acknowledgement's time, for `KeyCutoff`. None if it precedes any revocation."""
 
 
 class DeltaHeader(msgspec.Struct, frozen=True, array_like=True):

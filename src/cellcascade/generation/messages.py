@@ -10,6 +10,7 @@ import msgspec
 from cellcascade.config.fleet import Role
 from cellcascade.generation.manifest import Signed
 from cellcascade.link.rpc import Method, Priority
+from cellcascade.node.key_cutoff import ClockReading
 from cellcascade.storage.blob_ref import Sha256
 from cellcascade.storage.watermarked_file import Freshness
 
@@ -48,8 +49,8 @@ class CoreRelease(msgspec.Struct, frozen=True):
     """Instead of `release`, while a rebooted core waits for other hubs: the sequence of the release on its disks."""
     max_poll_interval_s: float = 0.0
     """How long a machine may omit its polls while a peer polls for the hub. Release 0.4.3 needs all polls."""
-    unix_time_s: float | None = None
-    """On the site's clock. None up to release 0.5."""
+    core_time: ClockReading | None = None
+    """For `KeyCutoff`. None up to release 0.5."""
 
 
 StandbyId = Annotated[str, msgspec.Meta(max_length=40)]

@@ -1,15 +1,16 @@
 """What every component of a node receives from its process."""
 
 import asyncio
-import math
 import time
+import zlib
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
+from functools import cached_property
 from random import Random
 
 from cellcascade.config.fleet import Fleet, Hub
-from cellcascade.node.key_cutoff import KeyCutoff
+from cellcascade.node.key_cutoff import ClockReading, KeyCutoff
 from cellcascade.node.log import EventLog
 from cellcascade.storage.disk import Disk
 
@@ -53,8 +54,8 @@ class NodeContext:
     """The highest version of signed settings whose revocations are in `fleet`, even if the node has reverted it."""
     key_cutoffs: dict[str, KeyCutoff] = field(default_factory=dict)
     """On a hub machine, `Settings.key_cutoffs` of the newest settings."""
-    core_clock_offset_s: float = -math.inf
-    """On a hub machine, a lower bound of the core's Unix time minus the event loop's time."""
+    core_clock: tuple[ClockReading, float] | None = None
+    """On a hub machine, the reading in a site's last response, and the event loop's time at its arrival."""
     unlisted_hub_ids: frozenset[str] = frozenset()
     """On a core node, the hubs that newer settings than `fleet` have added."""
     unlisted_call_times_s: dict[str, float] = field(default_factory=dict)
@@ -74,6 +75,14 @@ class NodeContext:
     """
 
     _fleet_events: list[asyncio.Event] = field(default_factory=list)
+
+    @cached_property
+    def clock_id(self) -> int:
+        """Identifies this process's monotonic clock, which restarts at a boot."""
+        return zlib.crc32(f"{self.node_id} {self.get_unix_time_s()}".encode())
+
+    def read_clock(self) -> ClockReading:
+        return ClockReading(self.clock_id, asyncio.get_running_loop().time())
 
     def create_fleet_event(self) -> asyncio.Event:
         """Return an event that `set_fleet` also sets, so that no wait outlasts the settings that gave its timeout."""

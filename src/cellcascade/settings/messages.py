@@ -122,7 +122,7 @@ class CoreSettings(msgspec.Struct, frozen=True):
     """After a start of the node, the remaining time in which a running node may not have reported yet."""
     registered_counts: dict[str, int] = {}
     """`TowerRegistry.rehome_counts`."""
-    cutoff: KeyCutoff = KeyCutoff(None, 0.0)
+    cutoff: KeyCutoff = KeyCutoff(None)
     """For a revocation at this moment."""
 
 

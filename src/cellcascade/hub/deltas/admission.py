@@ -38,7 +38,7 @@ from cellcascade.link.rpc import Empty, Peer, RejectedError, RetryLaterError, Ro
 from cellcascade.link.upload import UploadChunk
 from cellcascade.model.spec import ModelSpec
 from cellcascade.node.context import NodeContext
-from cellcascade.node.key_cutoff import CLOCK_TOLERANCE_S
+from cellcascade.node.key_cutoff import CLOCK_TOLERANCE_S, MIN_CLOCK_RATE_RATIO, ClockReading
 from cellcascade.storage.blob_ref import compute_blob_ref
 
 
@@ -235,14 +235,14 @@ class DeltaAdmission:
         header = msgspec.structs.replace(header, base_generation=entry.get_true_base() or header.base_generation)
         hub_id = entry.origin.hub_id if entry.origin else self._get_hub_id()
         signature = await asyncio.to_thread(self._signer.sign_message, header.encode_statement(hub_id, lineage))
-        return Acknowledgement(hub_id, lineage, signature, self._estimate_signing_time_s())
+        return Acknowledgement(hub_id, lineage, signature, self._estimate_core_time())
 
-    def _estimate_signing_time_s(self) -> float:
+    def _estimate_core_time(self) -> ClockReading | None:
         """A time that is too late could lose the delta. The core refuses a revoked key, so a contact needs no clock."""
-        if self._view.get_core_contact_age_s() <= CLOCK_TOLERANCE_S:
-            return 0.0
-        core_time_s = self._context.core_clock_offset_s + asyncio.get_running_loop().time()
-        return max(min(core_time_s, self._context.get_unix_time_s()), 0.0)
+        if self._view.get_core_contact_age_s() <= CLOCK_TOLERANCE_S or not self._context.core_clock:
+            return None
+        reading, arrival_s = self._context.core_clock
+        return reading.advance_time(MIN_CLOCK_RATE_RATIO * (asyncio.get_running_loop().time() - arrival_s))
 
     def _get_hub_id(self) -> str:
         return self._context.fleet.get_hub(self._context.node_id).id
@@ -367,7 +367,7 @@ class DeltaAdmission:
         names = await asyncio.to_thread(self._signer.verify_message, statement, acknowledgement.signature, Role.HUB)
         cutoffs = filter(None, map(self._context.key_cutoffs.get, names))
         return not any(
-            item.precedes_acknowledgement(header.base_generation, acknowledgement.time_s) for item in cutoffs
+            item.precedes_acknowledgement(header.base_generation, acknowledgement.core_time) for item in cutoffs
         )
 
     async def _readmit_delta(self, header: DeltaHeader, lineage: int) -> Upload:

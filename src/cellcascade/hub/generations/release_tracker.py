@@ -253,8 +253,8 @@ class ReleaseTracker:
         if response.unconfirmed_sequence is not None:
             raise RetryLaterError(f"{site_id} is comparing its state with the hubs")
         self._state.has_core_link, self._state.max_poll_interval_s = True, response.max_poll_interval_s
-        if response.unix_time_s is not None:
-            self._context.core_clock_offset_s = response.unix_time_s - asyncio.get_running_loop().time()
+        if response.core_time:
+            self._context.core_clock = response.core_time, asyncio.get_running_loop().time()
         release = await self._adopt_release(site_id, response.release)
         if known_release and (release is None or release.sequence < known_release.sequence):
             raise RetryLaterError(f"{site_id} is behind release {known_release.sequence}, which this machine holds")

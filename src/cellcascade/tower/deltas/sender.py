@@ -166,9 +166,9 @@ class DeltaSender:
             self._context.log.emit_event("transfer_started", size_bytes=len(payload))
             await upload_payload(send_chunk, payload, self._transport.chunk_bytes, progress.next_offset)
         if acknowledgement := progress.acknowledgement:
-            earlier = entry.header.acknowledgement
-            time_s = min(acknowledgement.time_s, earlier.time_s if earlier else self._context.get_unix_time_s())
-            await self._outbox.acknowledge_entry(entry, msgspec.structs.replace(acknowledgement, time_s=time_s))
+            if acknowledgement.core_time and (earlier := entry.header.acknowledgement):
+                acknowledgement = msgspec.structs.replace(acknowledgement, core_time=earlier.core_time)
+            await self._outbox.acknowledge_entry(entry, acknowledgement)
         elif (reason := progress.result) is None:
             await self._outbox.remove_entry(entry, "released" if is_resubmission else "acknowledged")
         else:

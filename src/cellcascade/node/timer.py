@@ -15,6 +15,8 @@ class Timer:
         self._get_time_s = get_time_s
         self._time_s = math.inf
         self._handle: asyncio.Handle | None = None
+        self._loop: asyncio.AbstractEventLoop | None = None
+        """Cached, because `get_running_loop` makes a system call in Python 3.11."""
 
     def set_time(self, time_s: float) -> None:
         """Run the callback once at `time_s`: never for infinity, and in the loop's next iteration for -infinity."""
@@ -23,8 +25,12 @@ class Timer:
                 self._handle.cancel()
             self._time_s, self._handle = time_s, None
             if time_s < math.inf:
-                delay_s = 0 if time_s == -math.inf else max(time_s - self._get_time_s(), TIMER_RESOLUTION_S)
-                self._handle = asyncio.get_running_loop().call_later(delay_s, self._run_callback)
+                if time_s == -math.inf:
+                    delay_s = 0.0
+                elif (delay_s := time_s - self._get_time_s()) < TIMER_RESOLUTION_S:
+                    delay_s = TIMER_RESOLUTION_S
+                loop = self._loop = self._loop or asyncio.get_running_loop()
+                self._handle = loop.call_later(delay_s, self._run_callback)
 
     def _run_callback(self) -> None:
         self._time_s, self._handle = math.inf, None

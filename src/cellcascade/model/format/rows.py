@@ -13,6 +13,9 @@ from cellcascade.model.schema import Schema
 from cellcascade.model.spec import Floats, LabelledRows, ModelSpec
 
 _MAX_SQUARED_NORM = MAX_FEATURE_MAGNITUDE**2
+_MAX_SCANNED_BYTES, _FLOAT32 = 4096, np.dtype("<f4")
+_BOUNDED_HIGH_BYTES = bytes(value for value in range(256) if 2.0 ** (2 * (value & 127) - 125) <= MAX_FEATURE_MAGNITUDE)
+"""Every float32 value with one of these as its most significant byte is within MAX_FEATURE_MAGNITUDE."""
 _FORMAT_VERSION = 2
 _HEADER = struct.Struct("<HHI")  # Format version, feature count, row count.
 _TRAILER = struct.Struct("<Q")  # Schema identity. Version 1 lacks it, and its rows have an implicit schema.
@@ -37,7 +40,12 @@ def allocate_rows(row_count: int, feature_count: int) -> LabelledRows:
 
 
 def has_bounded_norm(features: Floats) -> bool:
-    """A sufficient condition, in one NumPy call, for all `features` to be within MAX_FEATURE_MAGNITUDE."""
+    """A sufficient condition for all `features` to be within MAX_FEATURE_MAGNITUDE.
+
+    With cold CPU caches, a BLAS call costs more than a scan of the exponents of a few rows.
+    """
+    if features.nbytes <= _MAX_SCANNED_BYTES and features.dtype is _FLOAT32:
+        return not features.tobytes()[3::4].translate(None, _BOUNDED_HIGH_BYTES)
     return float(np.vdot(features, features)) < _MAX_SQUARED_NORM
 
 

@@ -95,12 +95,13 @@ class ConfidenceGate:
 
     def answer_rows(self, logits: Floats, decision_types: Iterable[int], features: Floats) -> list[TowerAnswer]:
         """Return the tower's answer to each row. The confidence is NaN if the row's logits have no softmax."""
-        scorer_weights, answers = self._scorer_weights, []
-        all_scores = [[]] * len(logits) if scorer_weights is None else features.dot(scorer_weights).tolist()
-        for row_logits, decision_type, scores in zip(logits.tolist(), decision_types, all_scores, strict=True):
-            head_gate = self._head_gates[decision_type]
-            columns, padding, scale, threshold, margin_costs, has_served_costs, score_index, biases = head_gate
-            head_logits = row_logits[columns]
+        scorer_weights, all_logits, answers, previous_type = self._scorer_weights, logits.tolist(), [], None
+        all_scores = [] if scorer_weights is None else features.dot(scorer_weights).tolist()
+        for row_index, decision_type in enumerate(decision_types):
+            if decision_type != previous_type:
+                previous_type, head_gate = decision_type, self._head_gates[decision_type]
+                columns, padding, scale, threshold, margin_costs, has_served_costs, score_index, biases = head_gate
+            head_logits = all_logits[row_index][columns]
             highest = second_highest = -inf
             for logit in head_logits:
                 if logit > highest:
@@ -116,7 +117,8 @@ class ConfidenceGate:
                 total += weight
             for weight in weights:
                 probabilities.append(weight / total)
-            probabilities += padding
+            if padding:
+                probabilities += padding
             if margin_costs:
                 expected_costs = []
                 for costs in margin_costs:
@@ -127,14 +129,15 @@ class ConfidenceGate:
                 action = expected_costs.index(lowest)
                 confidence = 1.0 - 2 * lowest / (lowest + second_lowest + _MIN_COST)
             else:
-                action = probabilities.index(max(probabilities))
+                action = probabilities.index(1.0 / total) if total >= 1.0 else 0  # The highest weight is 1, or NaN.
                 confidence = (1.0 - exp((second_highest - highest) * scale)) / total
             if biases:
+                scores = all_scores[row_index]
                 score = scores[score_index] + biases[0]
                 if len(biases) > 1:
                     ramp = confidence / ACTION_RAMP_MARGIN if confidence < ACTION_RAMP_MARGIN else 1.0
                     score += ramp * (scores[score_index + 1 + action] + biases[1 + action])
-                if score < 0:
+                if score < 0.0:
                     confidence = 1.0 - (1.0 - confidence) * exp(score)
             if not has_served_costs:
                 action = self.choose_action(probabilities, decision_type)
@@ -147,9 +150,10 @@ class ConfidenceGate:
     def blend_row(self, tower: Sequence[float], hub: Sequence[float], decision_type: int) -> list[float]:
         """Return the probabilities of an escalated decision. A class that either model masks stays masked."""
         hub_weight, blended, masked_share = self._hub_weights[decision_type], [], 0.0
+        tower_weight = 1.0 - hub_weight
         for index, local in enumerate(tower):  # A comprehension with a strict `zip` takes twice as long.
             remote = hub[index]
-            value = hub_weight * remote + (1 - hub_weight) * local
+            value = hub_weight * remote + tower_weight * local
             if local < _MIN_UNMASKED_PROBABILITY or remote < _MIN_UNMASKED_PROBABILITY:
                 masked_share, value = masked_share + value, 0.0
             blended.append(value)

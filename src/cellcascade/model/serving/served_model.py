@@ -35,6 +35,7 @@ class ServedModel:
         self.heads = model.spec.heads
         self.gates = gates
         self.class_counts = {int(head.decision_type): head.class_count for head in self.heads}
+        self.decision_types = bytes(self.class_counts)
         self.schema = model.resolve_schema(feature_count)
         self.class_names = map_class_names(self.schema)
         self.flat_shape = (feature_count,) if is_complete_row(self.schema, (feature_count,)) else None

@@ -41,6 +41,7 @@ _ACCEPT_RETRY_S = 0.1
 _MAX_POLL_CREDIT = 16
 """A read with several frames earns a connection credit for polls, and any other read spends some."""
 _RELEASE_INTERVAL_S = 0.001
+_DECISIONS, _CLIENT_SCHEMA = FrameKind.DECISIONS.value, FrameKind.CLIENT_SCHEMA.value
 
 
 class ClientConnection:
@@ -94,7 +95,7 @@ class ClientConnection:
         frame_count = 0
         for _ in range(_MAX_READ_COUNT):
             for run in self._decoder.decode_runs(data := self._read_bytes()):
-                frame_count += len(run[2]) if run[0] != FrameKind.CLIENT_SCHEMA else 0
+                frame_count += len(run[2]) if run[0] != _CLIENT_SCHEMA else 0
                 yield run
             if len(data) < _READ_BYTES:
                 break
@@ -106,6 +107,9 @@ class ClientConnection:
             self.poll_credit = max(self.poll_credit + frame_count - 2, 0)
 
     def write_decisions(self, width: int, records: bytes) -> None:
+        if 0 < len(records) <= MAX_PAYLOAD_BYTES:
+            self.write_bytes(encode_frame(_DECISIONS, width, records))
+            return
         frame_bytes = MAX_PAYLOAD_BYTES - MAX_PAYLOAD_BYTES % get_decision_struct(width).size
         for offset in range(0, len(records), frame_bytes):
             self.write_frame(FrameKind.DECISIONS, width, records[offset : offset + frame_bytes])
@@ -120,8 +124,8 @@ class ClientConnection:
             return
         was_blocked, sent_bytes, self._idle_check_count = bool(self._unsent), 0, 0
         try:
-            if not was_blocked:
-                sent_bytes = self.socket.send(frame)
+            if not was_blocked and (sent_bytes := self.socket.send(frame)) == len(frame):
+                return
         except BlockingIOError:
             pass
         except OSError:
@@ -202,8 +206,8 @@ class ClientConnection:
         self.needs_read = False
         if self.is_suspended and self.is_writable:
             return b""
-        if self.is_watched:
-            self._empty_ns = max(self._empty_ns, self._arrival_clock.get_read_bound_ns())
+        if self.is_watched and (bound_ns := self._arrival_clock.get_read_bound_ns()) > self._empty_ns:
+            self._empty_ns = bound_ns
         self.earliest_arrival_ns, start_ns = self._empty_ns, self._get_time_ns()
         try:
             if data := self.socket.recv(_READ_BYTES):

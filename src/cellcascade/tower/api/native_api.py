@@ -29,6 +29,7 @@ from cellcascade.tower.decisions.request_queue import Arrival
 from cellcascade.tower.row import DecisionSink
 
 MAX_CLIENT_SCHEMA_BYTES = 256 << 10
+_REQUESTS = FrameKind.REQUESTS.value
 _FRAME_COST_ROWS = 8
 _MAX_HELD_BYTES, _FRAME_COST_BYTES = 4 << 20, 256
 """Above this size of a connection's `held_outcomes`, the oldest frames wait no longer for their decisions."""
@@ -60,7 +61,7 @@ class NativeApi:
     def handle_frames(self, connection: ClientConnection, runs: Iterator[FrameRun]) -> Iterator[int]:
         """Yield the cost of each step, in computed rows. Raise InputError for a protocol error."""
         for kind, width, payloads in runs:
-            if kind == FrameKind.REQUESTS:
+            if kind == _REQUESTS:
                 record_bytes = get_request_struct(width).size
                 _check_payload_size(payloads[0], record_bytes)
                 payload, step_bytes = b"".join(payloads), MAX_STEP_ROWS * record_bytes
@@ -69,9 +70,9 @@ class NativeApi:
                         yield MAX_STEP_ROWS  # The socket buffer slows the client, so that it cannot fill the queue.
                     if not connection.is_writable:
                         break
-                    self._announce_schema(connection)
                     self._queue_requests(connection, width, payload[offset : offset + step_bytes])
-                    yield max(_FRAME_COST_ROWS, len(connection.client_schema.inputs))
+                    inputs = connection.client_schema.inputs
+                    yield max(_FRAME_COST_ROWS, len(inputs)) if inputs else _FRAME_COST_ROWS
             elif kind in (FrameKind.OUTCOMES, FrameKind.OUTCOMES_BY_ID):
                 dtype = get_outcome_dtype(width) if kind == FrameKind.OUTCOMES else OUTCOME_BY_ID_DTYPE
                 _check_payload_size(payloads[0], dtype.itemsize)
@@ -94,6 +95,8 @@ class NativeApi:
 
     def _queue_requests(self, connection: ClientConnection, width: int, payload: bytes) -> None:
         model, client_schema, sink = self._service.active, connection.client_schema, connection.write_decisions
+        if model and connection.schema is not model.schema:
+            self._announce_schema(connection)
         if model and (client_schema.inputs or (width,) != model.flat_shape):
             records = np.frombuffer(payload, get_request_dtype(width))
             try:

@@ -33,10 +33,12 @@ from cellcascade.tower.decisions.shedder import Shedder
 from cellcascade.tower.row import ROW_LIFETIME_S, DecisionSink, UncertainRow
 
 MAX_QUEUED_ROWS = 8192
+_LOCAL_TIME_NS = LOCAL_DEADLINE_NS - LOCAL_MARGIN_NS
 _LOCAL_LABEL = int(Source.LOCAL), int(FallbackReason.NONE), 0
 _LATE_LABEL = int(Source.LOCAL_FALLBACK), int(FallbackReason.LOCAL_DEADLINE), 0
 _PROVISIONAL_LABEL = int(Source.LOCAL_FALLBACK), int(FallbackReason.TIMEOUT), int(DecisionFlag.PROVISIONAL)
-_get_decision_type, _get_features, _get_low_confidence_flag = itemgetter(2), itemgetter(3), itemgetter(3)
+_FLOAT32 = np.dtype(np.float32)
+_get_low_confidence_flag = itemgetter(3)
 
 
 class Decider:
@@ -107,25 +109,26 @@ class Decider:
         self.queue.finish_step(self._get_time_ns())
 
     def _answer_batch(self, chunks: list[Chunk], uncertain_rows: list[UncertainRow]) -> None:
-        model, requests = chunks[0][0], [request for chunk in chunks for request in chunk[3]]
-        decision_types = bytes(map(_get_decision_type, requests))
-        if not model.class_counts.keys() >= set(decision_types):
-            requests = [request for chunk in chunks for request in self._remove_unknown_types(chunk)]
-            if not (decision_types := bytes(map(_get_decision_type, requests))):
-                return
-        data = b"".join(map(_get_features, requests))
-        features: Floats = np.ndarray((len(requests), model.feature_count), np.float32, data)
+        model, types, rows = chunks[0][0], [], []
+        for chunk in chunks:
+            for _, _, decision_type, row in chunk[3]:
+                types.append(decision_type)
+                rows.append(row)
+        decision_types, data, row_count = bytes(types), b"".join(rows), len(rows)
+        if decision_types.translate(None, model.decision_types):
+            if chunks := [chunk for chunk in chunks if self._remove_unknown_types(chunk)]:
+                self._answer_batch(chunks, uncertain_rows)
+            return
+        features: Floats = np.ndarray((row_count, model.feature_count), _FLOAT32, data)
         start_ns = self._get_time_ns()
         logits = model.compute_logits(features)
         call_time_s = (self._get_time_ns() - start_ns) / 1e9
         self.call_time_s += 1e-5 if call_time_s > self.call_time_s else -1e-5
-        self.queue.record_call(len(requests), call_time_s)
+        self.queue.record_call(row_count, call_time_s)
         answers = self._run_without_warnings(model.gate.answer_rows, logits, decision_types, features)
-        start, records, previous_count = 0, [], len(uncertain_rows)
-        for chunk in chunks:
-            records += self._deliver_answers(chunk, answers[start : start + len(chunk[3])], uncertain_rows)
-            start += len(chunk[3])
-        if (decision_count := len(records)) < len(requests):
+        previous_count = len(uncertain_rows)
+        records = self._deliver_answers(chunks, answers, uncertain_rows)
+        if (decision_count := len(records)) < row_count:
             is_answered = ~np.isnan([answer[1] for answer in answers])
             answered_types = bytes(compress(decision_types, is_answered))
             self._history.add_answers(model, b"".join(records), answered_types, features[is_answered].tobytes())
@@ -141,58 +144,66 @@ class Decider:
             self._recent_rows.add_batch(decision_types, data, bytes(map(_get_low_confidence_flag, answers)))
 
     def _deliver_answers(
-        self, chunk: Chunk, answers: list[TowerAnswer], uncertain_rows: list[UncertainRow]
+        self, chunks: list[Chunk], answers: list[TowerAnswer], uncertain_rows: list[UncertainRow]
     ) -> list[bytes]:
-        """Send the final and the provisional records of `chunk` in one write, and return them."""
-        model, sink, (earliest_ns, arrival_ns), requests = chunk
+        """Send the final and the provisional records of each of `chunks` in one write, and return all of them."""
+        model, row_index = chunks[0][0], 0
         generation, class_counts, width = model.generation, model.class_counts, model.gate.class_count
-        pack, records, metrics = get_decision_struct(width).pack, [], self._metrics
+        records: list[bytes] = []
+        pack, metrics = get_decision_struct(width).pack, self._metrics
         failing_types = self.health.suspect_types if model is self.active else ()
-        read_s, on_delivered = arrival_ns / 1e9, self._history.add_final_records
-        late_ns = self._get_time_ns() - LOCAL_DEADLINE_NS + LOCAL_MARGIN_NS
-        for (request_id, issued_ns, decision_type, features), answer in zip(requests, answers, strict=True):
-            values, confidence, action, is_low = answer
-            if not 0 < issued_ns <= arrival_ns:
-                issued_ns = earliest_ns
-                self._on_missing_issue_time()
-            if is_low:
-                source, reason, flags = _PROVISIONAL_LABEL
-                issued_s = issued_ns / 1e9
-                row = UncertainRow(
-                    sink,
-                    model,
-                    request_id,
-                    decision_type,
-                    features,
-                    issued_s,
-                    read_s,
-                    issued_s + ROW_LIFETIME_S,
-                    values,
-                    confidence,
-                    action,
-                    on_delivered,
-                )
-                uncertain_rows.append(row)
-            elif math.isnan(confidence):
-                self.reject_requests(sink, [request_id], ErrorCode.NON_FINITE)
-                if model is self.active and np.abs(np.frombuffer(features, np.float32)).max() <= MAX_FEATURE_MAGNITUDE:
-                    self._metrics["model_failures_total"] += 1
-                    self.health.record_failure(decision_type, self._get_time_ns())
-                continue
-            elif issued_ns < late_ns:
-                source, reason, flags = _LATE_LABEL
-                self._metrics["fallbacks_total:local_deadline"] += 1
-            else:
-                source, reason, flags = _LOCAL_LABEL
-            if not is_low:
-                metrics[ACTION_KEYS[decision_type][action]] += 1
-            if decision_type in failing_types:
-                self.health.record_success(decision_type)
-            count = class_counts[decision_type]
-            records.append(pack(request_id, generation, confidence, 0, source, reason, action, count, flags, *values))
-        if records:
-            sink(width, b"".join(records))
+        on_delivered = self._history.add_final_records
+        for _, sink, (earliest_ns, arrival_ns), requests in chunks:
+            late_ns, start = self._get_time_ns() - _LOCAL_TIME_NS, len(records)
+            for request_id, issued_ns, decision_type, features in requests:
+                values, confidence, action, is_low = answers[row_index]
+                row_index += 1
+                if not 0 < issued_ns <= arrival_ns:
+                    issued_ns = earliest_ns
+                    self._on_missing_issue_time()
+                if is_low:
+                    source, reason, flags = _PROVISIONAL_LABEL
+                    issued_s = issued_ns / 1e9
+                    row = UncertainRow(
+                        sink,
+                        model,
+                        request_id,
+                        decision_type,
+                        features,
+                        issued_s,
+                        arrival_ns / 1e9,
+                        issued_s + ROW_LIFETIME_S,
+                        values,
+                        confidence,
+                        action,
+                        on_delivered,
+                    )
+                    uncertain_rows.append(row)
+                elif math.isnan(confidence):
+                    self._reject_failed_row(model, sink, (request_id, issued_ns, decision_type, features))
+                    continue
+                elif issued_ns < late_ns:
+                    source, reason, flags = _LATE_LABEL
+                    metrics["fallbacks_total:local_deadline"] += 1
+                else:
+                    source, reason, flags = _LOCAL_LABEL
+                if not is_low:
+                    metrics[ACTION_KEYS[decision_type][action]] += 1
+                if decision_type in failing_types:
+                    self.health.record_success(decision_type)
+                count = class_counts[decision_type]
+                record = pack(request_id, generation, confidence, 0, source, reason, action, count, flags, *values)
+                records.append(record)
+            if payload := b"".join(records[start:]):
+                sink(width, payload)
         return records
+
+    def _reject_failed_row(self, model: ServedModel, sink: DecisionSink, request: Request) -> None:
+        request_id, _, decision_type, features = request
+        self.reject_requests(sink, [request_id], ErrorCode.NON_FINITE)
+        if model is self.active and np.abs(np.frombuffer(features, np.float32)).max() <= MAX_FEATURE_MAGNITUDE:
+            self._metrics["model_failures_total"] += 1
+            self.health.record_failure(decision_type, self._get_time_ns())
 
     def _remove_unknown_types(self, chunk: Chunk) -> list[Request]:
         model, sink, _, requests = chunk

@@ -115,13 +115,14 @@ class RequestQueue:
     def take_batch(self) -> list[Chunk]:
         """Remove and return the rows of the next model call, which have one generation."""
         callers = self._chunks_by_caller
+        if self.row_count <= self._batch_row_limit and (batch := self._take_all_chunks()):
+            return batch
         if self._interrupted_caller in callers:  # It follows the callers that arrived during its call.
             callers[self._interrupted_caller] = callers.pop(self._interrupted_caller)
         self._interrupted_caller = None
         if (model := next(iter(callers.values()))[0][0]) is not self._timed_model:
             self._timed_model, self._batch_row_limit, self._is_model_cheap = model, _MIN_BATCH_ROWS, False
-        batch: list[Chunk] = []
-        free_row_count = self._batch_row_limit
+        batch, free_row_count = [], self._batch_row_limit
         while callers and free_row_count:
             sink, chunks = next(iter(callers.items()))
             model, _, arrival, requests = chunks[0]
@@ -145,11 +146,23 @@ class RequestQueue:
 
     def record_call(self, row_count: int, call_time_s: float) -> None:
         """Size the next batches so that a model call takes about _TARGET_CALL_TIME_S."""
-        target_row_count = int(min(row_count * _TARGET_CALL_TIME_S / max(call_time_s, 1e-9), _MAX_BATCH_ROWS))
+        if row_count * _TARGET_CALL_TIME_S >= _MAX_BATCH_ROWS * call_time_s:
+            self._batch_row_limit, self._is_model_cheap = _MAX_BATCH_ROWS, True
+            return
         # The fixed cost dominates a small call, so it can only show that larger batches are fast enough.
         floor = _MIN_BATCH_ROWS if row_count >= _MIN_BATCH_ROWS else self._batch_row_limit
-        self._batch_row_limit = max(target_row_count, floor)
-        self._is_model_cheap |= target_row_count == _MAX_BATCH_ROWS
+        self._batch_row_limit = max(int(row_count * _TARGET_CALL_TIME_S / call_time_s), floor)
+
+    def _take_all_chunks(self) -> list[Chunk]:
+        """Empty the queue, unless a caller has been interrupted or a row belongs to another model."""
+        batch: list[Chunk] = []
+        for chunks in self._chunks_by_caller.values():
+            if self._started_times_ns or not chunks[0][0] is chunks[-1][0] is self._timed_model:
+                return []
+            batch += chunks
+        self._chunks_by_caller.clear()
+        self.row_count, self._interrupted_caller = 0, None
+        return batch
 
     def _remove_caller(self, sink: DecisionSink) -> None:
         del self._chunks_by_caller[sink]

@@ -4,6 +4,7 @@ import math
 import struct
 from collections import defaultdict, deque
 from collections.abc import Callable
+from functools import cache
 
 import numpy as np
 
@@ -76,15 +77,18 @@ class Delivery:
         """`answer` holds the hub's probabilities for a prefix of the rows of `batch`."""
         if now_s >= batch.expiry_s:
             self.expire_rows(batch, now_s)
-        model, level, rows, failed_rows = batch.rows[0].model, get_coarse_level(batch.flags), [], []
+        model, level, rows, failed_rows = batch.rows[0].model, batch.flags and get_coarse_level(batch.flags), [], []
         gate = model.gate
-        row_bytes = gate.class_count * compute_class_bytes(gate.class_count, level)
+        row_bytes = gate.class_count * (compute_class_bytes(gate.class_count, level) if level else 4)
         if len(answer) % row_bytes or len(answer) > batch.answer_bytes:
             return
         if row_bytes < 4 * gate.class_count:
             counts = [model.class_counts[row.decision_type] for row in batch.rows[: len(answer) // row_bytes]]
             answer = decode_answers(answer, np.array(counts), gate.class_count, level).tobytes()
-        for row, values in zip(batch.rows, struct.iter_unpack(f"<{gate.class_count}f", answer), strict=False):
+        unpack_values, row_bytes, offset = _get_answer_struct(gate.class_count).unpack_from, 4 * gate.class_count, 0
+        for row in batch.rows[: len(answer) // row_bytes]:
+            values = unpack_values(answer, offset)
+            offset += row_bytes
             if row.is_delivered:
                 continue
             if math.isfinite(sum(values)):
@@ -105,8 +109,8 @@ class Delivery:
             if level:
                 self._metrics["coarse_rows_total"] += len(rows)
             row, remote_s = rows[0], exchange.arrival_s - exchange.sent_s
-            local_times_s = row.read_s - row.issued_s, now_s - row.read_s - remote_s
-            self._account.record_times(*local_times_s, remote_s - exchange.hold_s, exchange.hold_s, len(rows))
+            unread_s, tower_s = row.read_s - row.issued_s, now_s - row.read_s - remote_s
+            self._account.record_times(unread_s, tower_s, remote_s - exchange.hold_s, exchange.hold_s, len(rows))
         if len(rows) == len(batch.rows):
             batch.expiry_s = math.inf
         else:
@@ -138,6 +142,11 @@ class Delivery:
         self.fallback_count += len(rows)
         deliver_decisions(rows, Source.LOCAL_FALLBACK, reason, 0, self._metrics)
         self._metrics[f"fallbacks_total:{reason.name.lower()}"] += len(rows)
+
+
+@cache
+def _get_answer_struct(class_count: int) -> struct.Struct:
+    return struct.Struct(f"<{class_count}f")
 
 
 def _update_expiry(batch: Batch) -> None:

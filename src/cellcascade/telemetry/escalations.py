@@ -53,7 +53,8 @@ class EscalationAccount:
 
     def record_times(self, unread_s: float, tower_s: float, link_s: float, hub_s: float, row_count: int) -> None:
         """Record an answered batch. `unread_s` is the time from the client's request until the tower read it."""
-        for histogram, time_s in zip(self._histograms, (unread_s, tower_s, link_s, hub_s), strict=True):
+        for index, time_s in enumerate((unread_s, tower_s, link_s, hub_s)):
+            histogram = self._histograms[index]
             histogram[bisect_left(_BUCKET_BOUNDS_S, time_s)] += row_count
             if time_s > 0:
                 histogram[-1] += 1000 * time_s * row_count

@@ -39,6 +39,15 @@ class UncertainRow(msgspec.Struct, eq=False, gc=False):
     """The home hub has shed the row or has stalled, so the standby has it."""
 
 
+def get_earliest_deadline_s(rows: list[UncertainRow]) -> float:
+    """For a few rows, this loop costs less than `min` and `map`."""
+    deadline_s = rows[0].deadline_s
+    for row in rows:
+        if row.deadline_s < deadline_s:
+            deadline_s = row.deadline_s
+    return deadline_s
+
+
 def deliver_decisions(
     rows: Sequence[UncertainRow], source: int, reason: int, flags: int, metrics: defaultdict[str, float]
 ) -> None:

@@ -82,7 +82,9 @@ class LinkBudget:
     def get_available_bytes(self, traffic_class: TrafficClass, now_s: float) -> int:
         """Return a size of request plus response that `reserve_bytes` accepts now."""
         self._refill_buckets(now_s)
-        return max(0, int(min(self._up[traffic_class].tokens, self._down[traffic_class].tokens)))
+        up_tokens, down_tokens = self._up[traffic_class].tokens, self._down[traffic_class].tokens
+        tokens = up_tokens if up_tokens < down_tokens else down_tokens
+        return int(tokens) if tokens > 0.0 else 0
 
     def is_full(self, traffic_class: TrafficClass, now_s: float) -> bool:
         self._refill_buckets(now_s)

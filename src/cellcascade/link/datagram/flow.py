@@ -19,7 +19,7 @@ class DelayEstimator:
     def add_sample(self, delay_s: float) -> None:
         error_s = delay_s - self.mean_s
         self.mean_s += self.gain * error_s
-        self.deviation_s += self.gain * (abs(error_s) - self.deviation_s)
+        self.deviation_s += self.gain * ((error_s if error_s > 0.0 else -error_s) - self.deviation_s)
 
     def get_bound_s(self) -> float:
         """Return a delay that few samples exceed."""
@@ -71,4 +71,5 @@ class Exchange(msgspec.Struct, eq=False, gc=False):
 
     def record_delay(self) -> None:
         """Add the response to the flow's delay. The caller omits those that the hub holds on purpose."""
-        self.flow.delay.add_sample(max(self.arrival_s - self.finish_s - self.flow.min_round_trip_s, 0.0))
+        delay_s = self.arrival_s - self.finish_s - self.flow.min_round_trip_s
+        self.flow.delay.add_sample(delay_s if delay_s > 0.0 else 0.0)

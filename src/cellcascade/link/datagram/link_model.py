@@ -30,6 +30,8 @@ UPLINK_RECOVERY_FACTOR = 1.002
 DIRECTION_TIMEOUT_S = 1.0
 """A direction that has had no traffic of its own for this long takes the rate of the other."""
 
+_CONTROL, _SYNC = TrafficClass.CONTROL, TrafficClass.SYNC
+
 
 class LinkModel:
     def __init__(self, budget_bytes_per_s: float) -> None:
@@ -73,7 +75,7 @@ class LinkModel:
         Without rows to protect, the delays of the hub and of the link may add up.
         """
         for exchange in self._pending:
-            if exchange.traffic_class is TrafficClass.SYNC:
+            if exchange.traffic_class is _SYNC:
                 bounds_s = exchange.flow.delay.get_bound_s(), self.jitter_bound_s
                 margin_s = max(bounds_s) if has_rows else sum(bounds_s)
                 return self._is_late or now_s >= exchange.finish_s + exchange.flow.min_round_trip_s + margin_s
@@ -112,8 +114,9 @@ class LinkModel:
         return (uplink_end_s if uplink_end_s > downlink_idle_s else downlink_idle_s) + response_bytes / rate
 
     def record_request(self, exchange: Exchange) -> None:
-        duration_s = max(exchange.request_bytes, exchange.response_bytes) / self.rate_bytes_per_s
-        self._sent_until_s = max(self._sent_until_s, exchange.sent_s) + duration_s
+        request_bytes, response_bytes, sent_s = exchange.request_bytes, exchange.response_bytes, exchange.sent_s
+        duration_s = (request_bytes if request_bytes > response_bytes else response_bytes) / self.rate_bytes_per_s
+        self._sent_until_s = (sent_s if sent_s > self._sent_until_s else self._sent_until_s) + duration_s
         self._pending.append(exchange)
         self._enqueue_exchange(exchange)
 
@@ -132,13 +135,14 @@ class LinkModel:
         uplink_rate = self.uplink_bytes_per_s
         min_time_s = self._min_exchange_bytes * (1 / uplink_rate + 1 / rate) / 2
         error_s = exchange.sent_s + excess_s + min_time_s - predicted_s
-        jitter_s = min(abs(error_s - self._residual_s), bound_s)
+        jitter_s = abs(error_s - self._residual_s)
+        jitter_s = jitter_s if jitter_s < bound_s else bound_s
         self._jitter_sample_count += self._jitter_sample_count < JITTER_SAMPLE_COUNT
         self.jitter_bound_s += (MIN_JITTER_BOUND_S + 3 * jitter_s - bound_s) / self._jitter_sample_count
         residual_s = bound_s if error_s > bound_s else error_s if error_s > -bound_s / 4 else -bound_s / 4
         request_time_s, response_time_s = exchange.request_bytes / uplink_rate, response_bytes / rate
         link_time_s, correction_s = request_time_s + response_time_s, error_s - residual_s
-        packet_time_s = max(request_time_s, response_time_s)
+        packet_time_s = request_time_s if request_time_s > response_time_s else response_time_s
         is_uplink, budget = self._record_direction(exchange), self.budget_bytes_per_s
         own_rate, step_s = uplink_rate if is_uplink else rate, link_time_s - self._link_time_s
         if self._has_two_rates(exchange.sent_s):  # Only the time in its own direction depends on `own_rate`.
@@ -152,9 +156,10 @@ class LinkModel:
             self._meter = DeliveryRateMeter(exchange.arrival_s, queue_s)
         else:
             own_rate = min(own_rate, self._meter.measure_rate(exchange, response_bytes, queue_s, bound_s / 2))
-        own_rate = min(max(own_rate, MIN_RATE_SHARE * budget), MAX_RATE_SHARE * budget)
+        if not MIN_RATE_SHARE * budget < own_rate < MAX_RATE_SHARE * budget:
+            own_rate = min(max(own_rate, MIN_RATE_SHARE * budget), MAX_RATE_SHARE * budget)
         self._set_rate(own_rate, is_uplink, exchange.sent_s)
-        self._is_late = correction_s > (0 if self._is_late or exchange.traffic_class is TrafficClass.SYNC else bound_s)
+        self._is_late = correction_s > (0 if self._is_late or exchange.traffic_class is _SYNC else bound_s)
         self._link_time_s, self._residual_s = link_time_s, residual_s
         if correction_s > bound_s or rate < 0.9 * budget:
             interval_s = FAST_PING_INTERVAL_S if correction_s > bound_s else PING_INTERVAL_S
@@ -168,16 +173,16 @@ class LinkModel:
 
     def _record_direction(self, exchange: Exchange) -> bool:
         """Return whether `exchange` measures the uplink."""
-        if exchange.traffic_class is TrafficClass.CONTROL:
+        if exchange.traffic_class is _CONTROL:
             return False
-        if exchange.traffic_class is TrafficClass.SYNC and exchange.response_bytes > exchange.request_bytes:
+        if exchange.traffic_class is _SYNC and exchange.response_bytes > exchange.request_bytes:
             self._downloaded_s = exchange.sent_s
             return False
         self._uploaded_s = exchange.sent_s
         return True
 
     def _has_two_rates(self, sent_s: float) -> bool:
-        return sent_s <= min(self._downloaded_s, self._uploaded_s) + DIRECTION_TIMEOUT_S
+        return sent_s <= self._downloaded_s + DIRECTION_TIMEOUT_S and sent_s <= self._uploaded_s + DIRECTION_TIMEOUT_S
 
     def _set_rate(self, rate: float, is_uplink: bool, sent_s: float) -> None:
         """While rows and a download share the link, each measures its own direction. The uplink is never faster."""
@@ -194,7 +199,8 @@ class LinkModel:
 
     def _enqueue_exchange(self, exchange: Exchange) -> None:
         finish_s = self.predict_finish_s(exchange.request_bytes, exchange.response_bytes, exchange.sent_s)
-        self.uplink_idle_s = max(exchange.sent_s, self.uplink_idle_s) + exchange.request_bytes / self.uplink_bytes_per_s
+        start_s = exchange.sent_s if exchange.sent_s > self.uplink_idle_s else self.uplink_idle_s
+        self.uplink_idle_s = start_s + exchange.request_bytes / self.uplink_bytes_per_s
         self.downlink_idle_s = exchange.finish_s = finish_s
 
     def _compute_rate_factor(

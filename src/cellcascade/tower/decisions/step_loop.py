@@ -56,6 +56,7 @@ class StepLoop:
         self._http_poll: Callable[[], None] | None = None
         self._link = link
         self._decider = decider
+        self._queue = decider.queue
         self._get_time_ns = get_time_ns
         self._timer = Timer(self._handle_timer, lambda: get_time_ns() / 1e9)
         self._tick_s = math.inf
@@ -77,7 +78,7 @@ class StepLoop:
     def request_step(self) -> None:
         """Decide the queued rows soon."""
         if not self._is_in_step:
-            self._timer.set_time(min(self._batch_s, self._step_s))
+            self._timer.set_time(self._batch_s if self._batch_s < self._step_s else self._step_s)
 
     def schedule_poll(self, poll: Callable[[], None]) -> None:
         """Run the HTTP listener's `poll` at the next tick."""
@@ -88,7 +89,7 @@ class StepLoop:
 
     def is_step_pending(self) -> bool:
         """Return whether the timer is about to decide queued rows, or to run the first step of a new model."""
-        return self._step_s == -math.inf or (self._decider.queued_row_count > 0 and self._batch_s == -math.inf)
+        return self._step_s == -math.inf or (self._queue.row_count > 0 and self._batch_s == -math.inf)
 
     def run_step(self, due_s: float = -math.inf) -> None:
         """Do the work that is queued or due. A timer that expires early has made all work until `due_s` due."""
@@ -100,40 +101,40 @@ class StepLoop:
             raise
 
     def _perform_step(self, due_s: float) -> None:
-        link, decider, escalator = self._link, self._decider, self.escalator
+        link, queue, escalator = self._link, self._queue, self.escalator
         self._is_in_step, start_s = True, self._get_time_ns() / 1e9
-        if is_tick := max(start_s, due_s) + TIMER_RESOLUTION_S > self._tick_s:
+        if is_tick := (start_s if start_s > due_s else due_s) + TIMER_RESOLUTION_S > self._tick_s:
             for _ in range(len(self.polls)):
                 self.polls.popleft()()
         now_s = start_s
-        if decider.queued_row_count and self._must_await_response(now_s):
+        if queue.row_count and self._must_await_response(now_s):
             self._batch_s = now_s + TIMER_RESOLUTION_S
-        elif decider.queued_row_count:
-            queue_time_s = _QUEUE_SLACK_SHARE * escalator.schedule.slack_s
-            decider.queue.max_standing_time_s = queue_time_s if 0 < queue_time_s < _QUEUE_TIME_S else _QUEUE_TIME_S
-            decider.decide_batch(escalator.rows)
+        elif queue.row_count:
+            queue_time_s = _QUEUE_SLACK_SHARE * escalator.primary.schedule.slack_s
+            queue.max_standing_time_s = queue_time_s if 0.0 < queue_time_s < _QUEUE_TIME_S else _QUEUE_TIME_S
+            self._decider.decide_batch(escalator.primary.rows)
             now_s, self._batch_s = self._get_time_ns() / 1e9, -math.inf
-        is_due = max(now_s, due_s) + TIMER_RESOLUTION_S > self._step_s
-        is_due = is_due or now_s + escalator.schedule.tick_s / 2 > self._transfer_s
+        is_due = (now_s if now_s > due_s else due_s) + TIMER_RESOLUTION_S > self._step_s
+        is_due = is_due or now_s + escalator.primary.schedule.tick_s / 2 > self._transfer_s
         if is_due:
             link.receive_datagrams()  # A batch whose response is in the socket needs no further attempt.
             now_s = self._get_time_ns() / 1e9
-        elif escalator.rows and min(self._tick_s, self._transfer_s) < math.inf:
+        elif escalator.primary.rows and (self._tick_s < math.inf or self._transfer_s < math.inf):
             link.receive_datagrams()  # Nor is its worker overdue.
         if is_tick or (self.polls and self._tick_s == math.inf):
             self._schedule_tick(start_s)
             is_due = True
-        if is_due or escalator.rows or (now_s < link.scheduler.transfer_due_s and self._transfer_s == math.inf):
+        if is_due or escalator.primary.rows or (now_s < link.scheduler.transfer_due_s and self._transfer_s == math.inf):
             escalator.run_step(now_s, self._tick_s)
             self._send_frames(now_s)
             self._schedule_step()
         self._is_in_step = False
         step_s = -math.inf if self._tick_s < now_s else self._step_s
-        self._timer.set_time(self._batch_s if decider.queued_row_count else step_s)
+        self._timer.set_time(self._batch_s if queue.row_count else step_s)
 
     def _must_await_response(self, now_s: float) -> bool:
         """Return whether to postpone a model call, during which the tower cannot read a hub answer that is due."""
-        queue = self._decider.queue
+        queue = self._queue
         call_end_s = now_s + (call_time_s := max(queue.step_times_s))
         if call_time_s < TIMER_RESOLUTION_S or call_end_s < self.escalator.get_deadline_s():
             return False
@@ -142,7 +143,7 @@ class StepLoop:
         return self.escalator.get_deadline_s() <= call_end_s and now_s + TIMER_RESOLUTION_S < pause_end_s
 
     def _handle_timer(self) -> None:
-        self.run_step(-math.inf if self._decider.queued_row_count else self._step_s)
+        self.run_step(-math.inf if self._queue.row_count else self._step_s)
 
     def _send_frames(self, now_s: float) -> None:
         self._transfer_s = math.inf
@@ -158,20 +159,22 @@ class StepLoop:
             self._tick_s = math.inf
             return
         is_http_only = len(self.polls) == 1 and self.polls[0] is self._http_poll
-        work_s = max(self._decider.call_time_s, _HTTP_WORK_S if is_http_only else 0.0)
+        decider = self._decider
+        work_s = max(decider.call_time_s, _HTTP_WORK_S) if is_http_only else decider.call_time_s
         interval_s = compute_poll_interval_s(
-            self.escalator.schedule.tick_s, work_s, self._decider.get_uncertain_share()
+            self.escalator.primary.schedule.tick_s, work_s, decider.get_uncertain_share()
         )
         is_on_time = abs(start_s - self._tick_s) < interval_s / 2
         self._tick_s = (self._tick_s if is_on_time else start_s) + interval_s
 
     def _schedule_step(self) -> None:
-        poll_s = min(self._tick_s, self._transfer_s)
-        self._step_s = min(self.escalator.get_next_step_s(self._tick_s < math.inf), poll_s)
-        self._link.set_polled(poll_s < math.inf, self.escalator.get_deadline_s() > poll_s + _READ_TIME_S)
+        poll_s = self._tick_s if self._tick_s < self._transfer_s else self._transfer_s
+        step_s, is_polled = self.escalator.get_next_step_s(self._tick_s < math.inf), poll_s < math.inf
+        self._step_s = step_s if step_s < poll_s else poll_s
+        self._link.set_polled(is_polled, is_polled and self.escalator.get_deadline_s() > poll_s + _READ_TIME_S)
 
     def _handle_response(self) -> None:
         if not self._is_in_step and self._step_s > -math.inf:  # A pending step must not be postponed.
             self._schedule_step()
-            if not self._decider.queued_row_count:
+            if not self._queue.row_count:
                 self._timer.set_time(self._step_s)

@@ -245,7 +245,8 @@ class BatchSender:
         if batch.last_attempt_s == math.inf:
             slack_s = self._compute_slack_s(batch, now_s)
             # A host that stalls often has a high bound. Back-to-back copies would share its stalls and loss bursts.
-            batch.last_attempt_s = now_s + max(_SPAN_SHARE * (slack_s - self._delay.get_bound_s()), slack_s / 2)
+            span_s = _SPAN_SHARE * (slack_s - self._delay.get_bound_s())
+            batch.last_attempt_s = now_s + (span_s if span_s > slack_s / 2 else slack_s / 2)
         batch.overdue_s = overdue_s
         retry_s = batch.last_attempt_s - (count - 1) * 2 * HOST_TIME_S
         if overdue_s - 3 * HOST_TIME_S <= retry_s:
@@ -320,7 +321,8 @@ class BatchSender:
             return
         link_time_s = (batches[0].request_bytes + batches[0].response_bytes) / self._scheduler.model.rate_bytes_per_s
         delay_s = exchange.arrival_s - exchange.sent_s - worker.round_trip_s - link_time_s
-        self._delay.add_sample(min(delay_s, 2 * self._delay.get_bound_s() + HOST_TIME_S))
+        max_delay_s = 2 * self._delay.get_bound_s() + HOST_TIME_S
+        self._delay.add_sample(delay_s if delay_s < max_delay_s else max_delay_s)
         is_changed = False
         for batch, answer in zip(batches, response.answers if has_generation else [b""] * len(batches), strict=False):
             if batch.expiry_s < math.inf and answer is not None:

@@ -28,8 +28,8 @@ from cellcascade.tower.escalation.link_utilization import (
     MAX_FIRST_UTILIZATION,
     LinkUtilization,
 )
-from cellcascade.tower.escalation.worker_selector import HubWorker, WorkerSelector
-from cellcascade.tower.row import ROW_LIFETIME_S, UncertainRow
+from cellcascade.tower.escalation.worker_selector import HubWorker, WorkerSelector, has_rate_limit
+from cellcascade.tower.row import ROW_LIFETIME_S, UncertainRow, get_earliest_deadline_s
 
 PLAN_INTERVAL_S, URGENT_PLAN_INTERVAL_S = 0.15, 0.03
 _IDLE_TIMEOUT_S = 30.0
@@ -118,24 +118,27 @@ class Escalator:
         if self.rows and (self._link_ready_s > self._interval_end_s or not is_ticking):
             step_s = max(self._interval_end_s, self._link_ready_s)
         for batch in self._sender.batches:
-            if not is_ticking:
-                step_s = min(step_s, batch.expiry_s, batch.next_attempt_s, batch.overdue_s)
-            else:
-                step_s = min(step_s, batch.expiry_s, batch.next_attempt_s if batch.is_timed else math.inf)
+            if batch.expiry_s < step_s:
+                step_s = batch.expiry_s
+            if batch.next_attempt_s < step_s and (batch.is_timed or not is_ticking):
+                step_s = batch.next_attempt_s
+            if batch.overdue_s < step_s and not is_ticking:
+                step_s = batch.overdue_s
         return step_s
 
     def run_step(self, now_s: float, next_tick_s: float = math.inf) -> None:
         """Send what is due, or would be overdue at `next_tick_s`."""
-        gap_s = TIMER_RESOLUTION_S if next_tick_s == math.inf else max(next_tick_s - now_s, TIMER_RESOLUTION_S)
+        gap_s = next_tick_s - now_s if TIMER_RESOLUTION_S < next_tick_s - now_s < math.inf else TIMER_RESOLUTION_S
         next_step_s = now_s + gap_s - TIMER_RESOLUTION_S / 2
         is_active = self.rows or self.delivery.unexplained_misses
-        is_plan_due = next_step_s >= min(self._plan_due_s if is_active else math.inf, self._idle_plan_due_s)
+        is_plan_due = next_step_s >= self._idle_plan_due_s or (is_active and next_step_s >= self._plan_due_s)
         is_plan_due = is_plan_due or (not self._refusal and self.selector.is_hub_unreachable(now_s))
         if is_plan_due and self._model:
             self._update_plan(now_s)
         if self.rows:
-            oldest_s = min(map(get_deadline_s, self.rows)) - ROW_LIFETIME_S
-            self._interval_end_s = min(self._interval_end_s, oldest_s + 2 * self.schedule.send_interval_s)
+            if self._interval_end_s > now_s:
+                oldest_s = get_earliest_deadline_s(self.rows) - ROW_LIFETIME_S
+                self._interval_end_s = min(self._interval_end_s, oldest_s + 2 * self.schedule.send_interval_s)
             for row in self.rows if self.is_covering_stall else ():
                 row.is_overflow = True
             if self._refusal:
@@ -185,7 +188,7 @@ class Escalator:
             scheduler.losses.has_random_loss(),
             self._tower_delay.get_bound_s() + max([worker.hold_s for worker in workers], default=0),
             max([worker.advice.send_interval_ms for worker in workers], default=0) / 1000,
-            any(worker.advice.rate_limit for worker in workers),
+            has_rate_limit(workers),
             not self._utilization.is_below(EXACT_ROWS, now_s),
             math.inf if now_s < self._shedding_end_s else link_interval_s,
             scheduler.losses.has_independent_loss(),
@@ -248,8 +251,10 @@ class Escalator:
     def _send_rows(self, now_s: float, next_step_s: float) -> None:
         """Send batches while the uplink is about to be idle, and shed the rows for which the next one is too late."""
         link, schedule, row = self.scheduler.model, self.schedule, self.rows[0]
-        delay_s = now_s - self.rows[-1].read_s + max(row.read_s - row.issued_s - schedule.tick_s, 0.0)
-        self._tower_delay.add_sample(min(delay_s, MAX_TICK_S) if row.read_s > self._link_ready_s else 0.0)
+        unread_s = row.read_s - row.issued_s - schedule.tick_s
+        delay_s = now_s - self.rows[-1].read_s + (unread_s if unread_s > 0.0 else 0.0)
+        delay_s = delay_s if delay_s < MAX_TICK_S else MAX_TICK_S
+        self._tower_delay.add_sample(delay_s if row.read_s > self._link_ready_s else 0.0)
         self.rows = self.offer_due_rows(self.rows, now_s)
         while self.rows:
             if now_s < self._shedding_end_s:
@@ -272,14 +277,15 @@ class Escalator:
             self._shed_late_rows(math.inf, now_s)
             return
         workers = self.selector.list_usable_workers(now_s)
-        if any(worker.advice.rate_limit for worker in workers):
+        if has_rate_limit(workers):
             confidence = _get_relative_confidence(rows)
             workers = [worker for worker in workers if worker.has_credit(confidence, now_s)]
         if not workers:
             self.rows = self.delivery.offer_rows(self.rows, now_s)
             self._shed_rows(FallbackReason.HUB_OVERLOADED, math.inf)
             return
-        if self._utilization.is_below(BACKUP_DATAGRAM, now_s):  # Otherwise a batch follows the copies that are due.
+        # On a busier link, a batch follows the copies that are due. Without copies, it goes to the next worker anyway.
+        if self._sender.batches and self._utilization.is_below(BACKUP_DATAGRAM, now_s):
             workers = self.selector.exclude_leaders(workers, len(rows))
         batch = packer.encode_batch(rows)
         self._utilization.record_rows(len(batch.rows), now_s)
@@ -292,18 +298,21 @@ class Escalator:
         """A link with capacity carries any row that may be on time. An overloaded one carries those that should be."""
         link, credit_bytes = self.scheduler.model, self.scheduler.get_escalation_credit_bytes(now_s)
         packers = self._packers if rows[0].model is self._model else self._create_packers(rows[0].model)
-        packer, compact_packer = packers[:2]
+        packer = packers[0]
         request_bytes, response_bytes = packer.compute_wire_bytes(len(rows))
         is_affordable = request_bytes + response_bytes <= credit_bytes
-        queue_s = 0.0 if self.scheduler.has_transfer() else max(link.uplink_idle_s - now_s, 0.0)
-        extra_bytes = request_bytes - compact_packer.compute_wire_bytes(len(rows))[0]
-        is_short = queue_s + extra_bytes / link.uplink_bytes_per_s <= self.schedule.exact_time_s
+        queue_s = link.uplink_idle_s - now_s if link.uplink_idle_s > now_s and not self.scheduler.has_transfer() else 0
+        max_extra_bytes = (self.schedule.exact_time_s - queue_s) * link.uplink_bytes_per_s
+        is_short = request_bytes <= max_extra_bytes
+        is_short = is_short or request_bytes - packers[1].compute_wire_bytes(len(rows))[0] <= max_extra_bytes
         is_whole = (
             request_bytes <= self.scheduler.mtu.size_bytes or self.schedule.send_interval_s == self.schedule.tick_s
         )
-        if not (is_affordable and is_short and is_whole and self._utilization.is_below(EXACT_ROWS, now_s)):
+        if is_affordable and is_short and is_whole and self._utilization.is_below(EXACT_ROWS, now_s):
+            max_count = packer.count_datagram_rows()
+        else:
             packer = self._select_reduced_packer(packers, now_s)
-        max_count = packer.count_rows(credit_bytes)
+            max_count = packer.count_rows(credit_bytes)
         if len(rows) > 1 and (now_s < self._shedding_end_s or not is_affordable):
             # A short queue is indistinguishable from jitter. The upper bound keeps the batches efficient.
             workers = self.selector.list_usable_workers(now_s)

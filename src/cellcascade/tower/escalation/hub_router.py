@@ -12,7 +12,6 @@ import math
 from collections.abc import Callable
 
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
-from cellcascade.link.datagram.schedule import Schedule
 from cellcascade.model.serving.served_model import ServedModel
 from cellcascade.node.context import NodeContext
 from cellcascade.telemetry.escalations import EscalationAccount
@@ -36,8 +35,12 @@ class HubRouter:
         on_response: Callable[[], None],
     ) -> None:
         self._context = context
-        self._home = self._primary = Escalator(context, scheduler, account, on_response)
+        self._home = Escalator(context, scheduler, account, on_response)
+        self.primary = self._home
+        """The caller appends new rows to this escalator's, and follows its schedule."""
         self._standby: Escalator | None = None
+        self._active_standby: Escalator | None = None
+        """`_standby`, if the last step has run it. Only a step can pass rows to it."""
         if scheduler.sibling:
             self._standby = Escalator(context, scheduler.sibling, account, on_response, home=self._home)
             self._home.delivery.offer_rows, self._home.offer_due_rows = self._take_overflow, self._take_excess
@@ -46,15 +49,6 @@ class HubRouter:
         """When rows may return to the home hub. A hub that has not served yet has no failure to recover from."""
         self._standby_fallback_count = 0
         self._overflow_share = self._overflow_credit = self._overflow_updated_s = 0.0
-
-    @property
-    def rows(self) -> list[UncertainRow]:
-        """The unsent rows. The caller appends to them."""
-        return self._primary.rows
-
-    @property
-    def schedule(self) -> Schedule:
-        return self._primary.schedule
 
     def set_model(self, model: ServedModel) -> None:
         self._home.set_model(model)
@@ -74,15 +68,16 @@ class HubRouter:
         ]
 
     def get_deadline_s(self) -> float:
-        standby = self._get_standby()
-        return min(self._home.get_deadline_s(), standby.get_deadline_s() if standby else math.inf)
+        deadline_s, standby = self._home.get_deadline_s(), self._active_standby
+        return standby_s if standby and (standby_s := standby.get_deadline_s()) < deadline_s else deadline_s
 
     def get_next_step_s(self, is_ticking: bool) -> float:
-        standby = self._get_standby()
-        return min(self._home.get_next_step_s(is_ticking), standby.get_next_step_s(is_ticking) if standby else math.inf)
+        step_s, standby = self._home.get_next_step_s(is_ticking), self._active_standby
+        return standby_s if standby and (standby_s := standby.get_next_step_s(is_ticking)) < step_s else step_s
 
     def run_step(self, now_s: float, next_tick_s: float = math.inf) -> None:
-        if standby := self._get_standby():
+        standby = self._active_standby = self._get_standby()
+        if standby:
             self._select_primary(standby, now_s)
             self._home.run_step(now_s, next_tick_s)
             standby.run_step(now_s, next_tick_s)
@@ -101,7 +96,7 @@ class HubRouter:
         has_missed, self._standby_fallback_count = fallback_count > self._standby_fallback_count, fallback_count
         if not home.can_answer(now_s):
             has_served = self._return_s > -math.inf  # At the start, either hub may be the first to answer a probe.
-            can_fail_over = standby.can_answer(now_s) and (has_served or bool(home.rows) or self._primary is standby)
+            can_fail_over = standby.can_answer(now_s) and (has_served or bool(home.rows) or self.primary is standby)
             self._set_primary(standby, standby if can_fail_over else home, now_s)
             if not standby.can_answer(now_s):
                 standby.request_probe(PLAN_INTERVAL_S)
@@ -110,17 +105,17 @@ class HubRouter:
             if has_served:
                 self._return_s = now_s + STEADY_TIME_S
             standby.is_covering_stall = home.selector.are_only_workers_silent(self._failover_s, now_s)
-        elif self._primary is home or now_s >= self._return_s or has_missed or not standby.can_answer(now_s):
+        elif self.primary is home or now_s >= self._return_s or has_missed or not standby.can_answer(now_s):
             self._set_primary(standby, home, now_s)
             self._return_s, standby.is_covering_stall = now_s, False
         else:
             standby.is_covering_stall = False
 
     def _set_primary(self, standby: Escalator, primary: Escalator, now_s: float) -> None:
-        if primary is (previous := self._primary):
+        if primary is (previous := self.primary):
             return
         primary.rows, previous.rows = primary.rows + previous.rows, []
-        self._primary, primary.is_primary, previous.is_primary = primary, True, False
+        self.primary, primary.is_primary, previous.is_primary = primary, True, False
         self._failover_s = now_s
         standby.request_probe(0.0)  # Its plan also sets the metrics, and the home hub's follows with the next row.
         self._context.metrics["escalation_failovers_total"] += int(primary is standby)

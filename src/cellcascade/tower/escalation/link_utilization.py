@@ -36,11 +36,13 @@ class LinkUtilization:
     def compute_duration_s(self, request_bytes: float, response_bytes: float) -> float:
         """Return the time that the bytes take of the tightest limit."""
         scheduler = self._scheduler
-        return max(
-            (request_bytes + response_bytes) / scheduler.budget.rate_bytes_per_s,
-            request_bytes / (_UPLINK_SHARE * scheduler.model.uplink_bytes_per_s),
-            request_bytes / scheduler.losses.policed_bytes_per_s,
+        budget_s = (request_bytes + response_bytes) / scheduler.budget.rate_bytes_per_s
+        usable_rate, policed_rate = (
+            _UPLINK_SHARE * scheduler.model.uplink_bytes_per_s,
+            scheduler.losses.policed_bytes_per_s,
         )
+        uplink_s = request_bytes / (usable_rate if usable_rate < policed_rate else policed_rate)
+        return budget_s if budget_s > uplink_s else uplink_s
 
     def record_exchange(self, request_bytes: int, response_bytes: int, now_s: float) -> None:
         duration_s = self.compute_duration_s(request_bytes, response_bytes)

@@ -27,7 +27,7 @@ _MAX_CREDIT_S = 1.0
 """The depth of a worker's token bucket, as time at its rate limit. It absorbs the bursts of a tower below the limit."""
 _CREDIT_RESERVE_S = 0.2
 """The credit that a batch at the confidence threshold needs. A less confident one needs proportionally less."""
-_get_position, _get_probed_s = attrgetter("position"), attrgetter("probed_s")
+_get_probed_s = attrgetter("probed_s")
 
 
 @dataclass(slots=True, eq=False)
@@ -69,6 +69,13 @@ class HubWorker:
         return not self.refuses_guests() and self.credit_start_s <= now_s - _CREDIT_RESERVE_S * relative_confidence
 
 
+def has_rate_limit(workers: list[HubWorker]) -> bool:
+    for worker in workers:  # noqa: SIM110 (A generator costs several calls.)
+        if worker.advice.rate_limit:
+            return True
+    return False
+
+
 class WorkerSelector:
     """A worker gets rows only while it is ready, about as fast as the others, and has no overdue request."""
 
@@ -105,9 +112,13 @@ class WorkerSelector:
 
     def list_usable_workers(self, now_s: float) -> list[HubWorker]:
         """Return the candidates without those that are overdue, and without the others of a silent machine."""
+        for worker in self.candidates:
+            if worker.unanswered and worker.is_overdue(1, now_s):
+                return self._exclude_overdue(now_s)
+        return self._fast_candidates
+
+    def _exclude_overdue(self, now_s: float) -> list[HubWorker]:
         overdue = [worker for worker in self.candidates if worker.is_overdue(1, now_s)]
-        if not overdue:
-            return self._fast_candidates
         silent = {worker.machine for worker in overdue if worker.machine.answered_s < worker.unanswered[0][1]}
         if usable := [worker for worker in self.candidates if worker.machine not in silent and worker not in overdue]:
             return self._filter_fast(usable)
@@ -122,7 +133,11 @@ class WorkerSelector:
         return [worker for worker in workers if worker.position <= limit]
 
     def select_worker(self, workers: list[HubWorker]) -> HubWorker:
-        return min(workers, key=_get_position)
+        selected = workers[0]
+        for worker in workers:
+            if worker.position < selected.position:
+                selected = worker
+        return selected
 
     def is_hub_unreachable(self, now_s: float) -> bool:
         return (
@@ -178,8 +193,11 @@ class WorkerSelector:
         self._unanswered_count += 1
         if row_count:
             stride = worker.compute_stride(row_count)
-            worker.position = max(worker.position, self._position - 8 * stride) + stride
-            self._position = max(self._position, worker.position - stride)
+            if worker.position > self._position:
+                self._position = worker.position
+            elif worker.position < self._position - 8 * stride:
+                worker.position = self._position - 8 * stride
+            worker.position += stride
             if rate_limit := worker.advice.rate_limit:  # The credit may become negative, so that no batch is split.
                 worker.credit_start_s = max(worker.credit_start_s, now_s - _MAX_CREDIT_S) + row_count / rate_limit
         return overdue_s
@@ -197,7 +215,8 @@ class WorkerSelector:
         worker.hold_s += (exchange.hold_s - worker.hold_s) / 8
         worker.round_trip_s, delay = worker.flow.min_round_trip_s, worker.flow.delay
         usual_latency_s = worker.round_trip_s + delay.mean_s + delay.deviation_s
-        worker.latency_s = min(usual_latency_s, exchange.arrival_s - exchange.finish_s)
+        latency_s = exchange.arrival_s - exchange.finish_s
+        worker.latency_s = latency_s if latency_s < usual_latency_s else usual_latency_s
         if advice:
             if not worker.advice.rate_limit:  # A full bucket at every tower would prolong an overload.
                 worker.credit_start_s = exchange.arrival_s - _CREDIT_RESERVE_S / 2
@@ -217,7 +236,7 @@ class WorkerSelector:
 
     def _filter_fast(self, workers: list[HubWorker]) -> list[HubWorker]:
         """An overloaded hub needs its slow workers too."""
-        if any(worker.advice.rate_limit for worker in workers):
+        if has_rate_limit(workers):
             return workers
         fastest_s = min([worker.round_trip_s + worker.flow.delay.mean_s for worker in workers], default=0)
         return [worker for worker in workers if worker.latency_s <= fastest_s + self._tolerance_s] or workers

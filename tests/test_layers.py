@@ -41,8 +41,8 @@ ROLE_LAYERS = {
         {"release"},
         {"store", "validation"},
         {"policy"},
-        {"audit", "fleet_status", "polling", "relay", "heap_trimmer", "http_server"},
-        {"admission_queue", "channel_keeper", "contacts"},
+        {"audit", "fleet_status", "polling", "heap_trimmer", "http_server"},
+        {"admission_queue", "channel_keeper", "contacts", "relay"},
     ],
     "tower": [
         {"process"},

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import subprocess
 import sys
 from collections import Counter
@@ -20,6 +21,7 @@ from cellcascade.core.quorum.client import CALL_TIMEOUT_S as QUORUM_CALL_TIMEOUT
 from cellcascade.core.quorum.client import MAX_STARTING_CALL_COUNT, QuorumClient
 from cellcascade.core.store.interface import Record
 from cellcascade.core.store.replica import ConflictError, Replica
+from cellcascade.delta.messages import OFFER_BATCH
 from cellcascade.generation.messages import POLL_CORE, WATCH_CORE
 from cellcascade.generation.operator_messages import GET_STATUS, ROLL_BACK, CoreStatus
 from cellcascade.generation.quorum import STORE_RECORDS, Answer, StoreRequest
@@ -121,7 +123,7 @@ async def test_hub_calls_get_one_slice_of_each_iteration(core, iterations, clock
     assert max(indices) - min(indices) <= CALL_COUNT / expected_count + 3
 
 
-@pytest.mark.parametrize("method", [REPORT_HUB, WATCH_CORE], ids=lambda method: method.name)
+@pytest.mark.parametrize("method", [REPORT_HUB, OFFER_BATCH, WATCH_CORE], ids=lambda method: method.name)
 async def test_polls_overtake_other_calls_without_starving_them(core, clock, method):
     server, names = CoreHttpServer(create_context(core), core.load_credentials("core-a"), Router()), []
 
@@ -132,7 +134,7 @@ async def test_polls_overtake_other_calls_without_starving_them(core, clock, met
 
     await asyncio.gather(*map(run_call, [method.name] * CALL_COUNT + [POLL_CORE.name] * CALL_COUNT))
     other_count = names[: len(names) - names[::-1].index(POLL_CORE.name)].count(method.name)
-    assert 6 <= other_count <= CALL_COUNT / 4
+    assert 6 <= other_count <= 5 + CALL_COUNT / (2 if method is REPORT_HUB else 8)
 
 
 async def test_cancelled_callers_do_not_stall_the_queue(clock):
@@ -146,6 +148,20 @@ async def test_cancelled_callers_do_not_stall_the_queue(clock):
         call.cancel()
         await asyncio.sleep(0)
     await asyncio.wait_for(calls[-1], 10)
+    clock.now_s += 1
+    assert queue.get_delay_s("calls") == 0
+
+
+async def test_delay_of_reports_is_the_wait_of_the_first_queued_one(core, clock):
+    server, delays_s = CoreHttpServer(create_context(core), core.load_credentials("core-a"), Router()), []
+
+    async def run_call():
+        await server.wait_for_admission(Peer("hub-0-a", Role.HUB), REPORT_HUB.name)
+        clock.now_s += 1
+        delays_s.append(server.get_report_delay_s())
+
+    await asyncio.gather(*(run_call() for _ in range(4)))
+    assert delays_s == [0, 1, 2, 0]
 
 
 @pytest.mark.parametrize("caller_id", ["admin", "core-b"])
@@ -186,10 +202,14 @@ async def test_pings_keep_one_connection_to_a_machine_open_beyond_the_idle_timeo
         assert transport._connector.connection_count == 3
 
 
-@pytest.mark.parametrize(("error", "expected_count"), [(RetryLaterError(), 0), (UnreachableError(), 2)])
-def test_only_an_unreachable_site_is_called_through_the_relay(error, expected_count):
+@pytest.mark.parametrize(
+    ("error", "answer_time_s", "expected_count"),
+    [(RetryLaterError(), -math.inf, 0), (UnreachableError(), math.inf, 0), (UnreachableError(), -math.inf, 2)],
+)
+def test_only_an_unreachable_site_is_called_through_the_relay(error, answer_time_s, expected_count):
     async def read_registry():
         transport = mock.Mock(chunk_bytes=1, call_method=mock.AsyncMock(side_effect=error))
+        transport.get_answer_time_s.return_value = answer_time_s
         context = NodeContext("hub-0-a", build_fleet(1, 1), VirtualDisk(), mock.Mock())
         async with run_components(RegistryClient(context, transport, HubGenerationState("hub-0-a", mock.Mock()))):
             await asyncio.sleep(5)
@@ -256,7 +276,7 @@ def test_slow_registry_read_is_neither_repeated_on_other_routes_nor_cancelled():
         return msgspec.msgpack.encode(RegistryStatus())
 
     async def read_registry():
-        transport = mock.Mock(chunk_bytes=1, send_request=send_request)
+        transport = mock.Mock(chunk_bytes=1, send_request=send_request, get_answer_time_s=lambda site_id: -math.inf)
         transport.call_method = partial(Transport.call_method, transport)
         state = HubGenerationState("hub-0-a", mock.Mock())
         client = RegistryClient(NodeContext("hub-0-a", fleet, VirtualDisk(), mock.Mock()), transport, state)

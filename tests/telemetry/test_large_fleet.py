@@ -172,6 +172,22 @@ def test_mask_of_a_machine_with_other_settings_connects_no_wrong_tower():
     run_with_hub(scenario)
 
 
+def test_saturated_site_keeps_the_nodes_whose_reports_it_delays_and_asks_for_fewer_changes(monkeypatch):
+    monkeypatch.setattr(fleet_status, "MAX_CHANGED_TOWERS_PER_S", 45)
+
+    async def scenario(hub):
+        hub.status.get_report_delay_s = lambda: 4.0
+        await asyncio.sleep(25)
+        assert hub.status.count_connected_towers() == TOWER_COUNT
+        await hub.send_reports(1)
+        hub.changes = {key: {"generation": 2} for key in hub.changes}
+        assert len(await hub.send_reports(1)) == 10
+        await asyncio.sleep(31)
+        assert hub.status.count_connected_towers() == 0
+
+    run_with_hub(scenario)
+
+
 def test_restarted_site_requests_the_towers_that_it_does_not_know():
     async def scenario(hub):
         hub.restart_site()

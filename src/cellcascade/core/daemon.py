@@ -34,6 +34,8 @@ from cellcascade.telemetry.endpoints import HttpEndpoints
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 YOUNG_GC_THRESHOLD = 50_000
 """With the default, the objects of pending calls survive into the old generation, and cause full collections."""
+YOUNG_GC_OBJECTS_PER_MACHINE = 250
+"""The objects of a machine's pending calls. Below this, each burst of calls causes a collection that frees nothing."""
 
 
 async def run_core(
@@ -46,13 +48,10 @@ async def run_core(
         context.volatile = watermark = WatermarkDisk(context.volatile.root)
         if watermark.clear_restored_stamp():
             context.log.emit_event("watermark_restored", "warning", directory=str(watermark.root))
-    gc.set_threshold(YOUNG_GC_THRESHOLD)
+    gc.set_threshold(max(YOUNG_GC_THRESHOLD, YOUNG_GC_OBJECTS_PER_MACHINE * len(context.fleet.machines_by_id)))
     router = Router()
-    components: list[Component] = [
-        HeapTrimmer(),
-        CoreHttpServer(context, credentials, router),
-        CertificateMonitor(context, credentials),
-    ]
+    server = CoreHttpServer(context, credentials, router)
+    components: list[Component] = [HeapTrimmer(), server, CertificateMonitor(context, credentials)]
     store: Store
     async with contextlib.AsyncExitStack() as stack:
         transport = await stack.enter_async_context(HttpTransport(context, credentials))
@@ -76,6 +75,7 @@ async def run_core(
             store = supervisor.store
             components += [PeerTunnel(context, credentials, socket_directory), supervisor]
         service = CoreService(context, transport, router, store, credentials.keyring)
+        service.fleet_status.get_report_delay_s = server.get_report_delay_s
         settings_service = CoreSettingsService(
             context, transport, router, settings, service.fleet_status, service.has_confirmed_revocations
         )

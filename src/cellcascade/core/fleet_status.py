@@ -20,7 +20,9 @@ from cellcascade.telemetry.summarizer import FleetSummarizer, HubResult
 from cellcascade.telemetry.summary import GET_FLEET_SUMMARY, LIST_TOWERS, FleetSummary, TowerList, TowerQuery
 
 DISCONNECT_INTERVAL_COUNT = 5
-"""A node is disconnected after this many report intervals without a report."""
+"""A node is disconnected after this many report intervals without a report. The site's own delay extends each.
+
+Otherwise a saturated leader would lose its towers, call their machines, and yield to the other site."""
 SUMMARY_CACHE_S = 1.0
 MAX_ON_DEMAND_TOWER_COUNT = 500
 """A larger fleet is summarized in the background, one hub at a time, so that no request waits for all towers."""
@@ -28,6 +30,8 @@ REFRESHED_TOWERS_PER_S = 1000
 """How many unchanged towers a site receives in full and summarizes. A larger fleet has older figures at equal cost."""
 MAX_CHANGED_TOWERS_PER_S = 4500
 """A report that times out moves its towers to another machine, so without a limit a slow site would get them all."""
+HALVING_DELAY_S = 0.5
+"""A site whose reports wait this long asks for half as many changed towers in a call."""
 MAX_REFRESH_TIME_SHARE = 0.08
 MAX_CONNECTION_CHANGE = 0.02
 """A hub's summary is renewed on demand if a larger share of its towers has connected or disconnected since."""
@@ -50,6 +54,8 @@ class FleetStatus:
         """The towers of which the current trial needs every report."""
         self.list_queries: Callable[[str, HubReport], list[DecisionQuery]] = lambda machine_id, report: []
         self.is_leader: Callable[[], bool] = lambda: False
+        self.get_report_delay_s: Callable[[], float] = lambda: 0.0
+        """How long the hubs' reports wait in this site's own queue."""
         self.settings_change_count = 0
         """Rises when a node first reports, or reports another `settings_version`."""
         self._context = context
@@ -222,6 +228,7 @@ class FleetStatus:
         if interval_s <= fleet.telemetry.report_interval_s:
             return ReportResponse(queries)  # Every report is sent in full, so a tower's moves cost nothing.
         share = MAX_CHANGED_TOWERS_PER_S * fleet.telemetry.report_interval_s / len(fleet.towers)
+        share /= 1 + self.get_report_delay_s() / HALVING_DELAY_S
         return ReportResponse(
             queries, round(1000 * interval_s), frozenset(requested_ids), share, self._is_only_site(), group.index.digest
         )
@@ -257,6 +264,6 @@ class FleetStatus:
                     table.pop(node_id, None)
             for hub_id in self._totals_by_hub_id.keys() - fleet.hubs_by_id.keys():
                 del self._totals_by_hub_id[hub_id]
-        oldest_s = asyncio.get_running_loop().time() - DISCONNECT_INTERVAL_COUNT * fleet.telemetry.report_interval_s
-        for node_id in self._contacts.expire_contacts(oldest_s):
+        timeout_s = DISCONNECT_INTERVAL_COUNT * (fleet.telemetry.report_interval_s + self.get_report_delay_s())
+        for node_id in self._contacts.expire_contacts(asyncio.get_running_loop().time() - timeout_s):
             del self._connected[node_id]

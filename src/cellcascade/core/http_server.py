@@ -10,6 +10,7 @@ from aiohttp import web
 
 from cellcascade.config.fleet import Role
 from cellcascade.core.admission_queue import AdmissionQueue
+from cellcascade.core.relay import FORWARD_CALL
 from cellcascade.delta.messages import OFFER_BATCH, REPORT_INVENTORY, SUBMIT_BATCH
 from cellcascade.generation.messages import POLL_CORE, READ_BLOB, READ_MANIFESTS, WATCH_CORE
 from cellcascade.generation.operator_messages import ROLL_BACK
@@ -23,11 +24,13 @@ from cellcascade.telemetry.messages import REPORT_HUB
 QUEUE_NAMES = {
     WATCH_CORE.name: "watches",
     **{method.name: "releases" for method in (POLL_CORE, READ_MANIFESTS)},
-    **{method.name: "deferrable" for method in (REPORT_HUB, REPORT_INVENTORY, OFFER_BATCH, SUBMIT_BATCH)},
+    REPORT_HUB.name: "reports",
+    **{method.name: "batches" for method in (REPORT_INVENTORY, OFFER_BATCH, SUBMIT_BATCH)},
     READ_BLOB.name: "blobs",
 }
-QUEUE_COSTS = {"releases": 1, "watches": 8, "deferrable": 8, "blobs": 8, "other": 8, "handshakes": 24}
-"""A rollback needs two release calls of each hub. A handshake takes as long as several calls."""
+QUEUE_COSTS = {"releases": 1, "reports": 2, "watches": 8, "batches": 8, "blobs": 8, "other": 8, "handshakes": 12}
+"""A rollback needs two release calls of each hub. A report that times out moves its towers, which adds load."""
+PAUSED_QUEUE_NAMES = ("reports", "batches")
 MAX_HANDSHAKE_WAIT_S = 0.7 * CONNECT_TIMEOUT_S
 """A later handshake would cost its CPU time and then exceed the caller's timeout."""
 CLIENT_HELLO_TIMEOUT_S = 60.0
@@ -36,7 +39,7 @@ MAX_ACCEPT_COUNT = 64
 ACCEPT_RETRY_S = 0.1
 PAUSE_S_PER_MACHINE = 0.01
 MAX_PAUSE_S = 2.0
-"""A rollback pauses the deferrable calls, for less than their timeouts."""
+"""A rollback pauses the calls of PAUSED_QUEUE_NAMES, for less than their timeouts."""
 MIN_PAUSE_GAP_S = 4.0
 
 
@@ -46,6 +49,9 @@ class CoreHttpServer(HttpServer):
     @cached_property
     def _queue(self) -> AdmissionQueue:
         return AdmissionQueue()
+
+    def get_report_delay_s(self) -> float:
+        return self._queue.get_delay_s("reports")
 
     async def _accept_connections(self, runner: web.AppRunner, listener: socket.socket) -> None:
         """Empty the kernel's queue at once, because it would keep an operator or a core node behind all hubs."""
@@ -94,8 +100,10 @@ class CoreHttpServer(HttpServer):
 
     async def wait_for_admission(self, peer: Peer, method_name: str) -> None:
         loop = asyncio.get_running_loop()
-        if peer.role is Role.HUB:
-            if (name := QUEUE_NAMES.get(method_name, "other")) == "deferrable" and loop.time() < self._pause_end_s:
+        if peer.role is Role.HUB or method_name == FORWARD_CALL.name:
+            if (
+                name := QUEUE_NAMES.get(method_name, "other")
+            ) in PAUSED_QUEUE_NAMES and loop.time() < self._pause_end_s:
                 await asyncio.sleep(self._pause_end_s - loop.time())
             await self._wait_for_turn(name)
         elif method_name == ROLL_BACK.name and loop.time() > self._pause_end_s + MIN_PAUSE_GAP_S:

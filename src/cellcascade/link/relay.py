@@ -1,5 +1,6 @@
 """Calls from a hub machine to one core site through the other."""
 
+import asyncio
 import itertools
 from collections.abc import Iterator
 from typing import Annotated
@@ -37,8 +38,8 @@ class RelayTransport(Transport):
 class CoreRoutes:
     """For one call: each site with `transport`, starting with `leader_id`, and then each through the other.
 
-    A site that has refused the call is not asked again through a relay. Without a leader, every machine would do that,
-    and each relayed call loads both sites and the link on which they form their cluster.
+    A site that has refused the call, or has answered another one meanwhile, is not asked through a relay. Every machine
+    would do that while no site leads or one is busy, and each relayed call loads both sites and their link.
     """
 
     def __init__(self, transport: Transport, fleet: Fleet, leader_id: str) -> None:
@@ -46,12 +47,13 @@ class CoreRoutes:
         self._links = fleet.links
         self._site_ids = sorted(fleet.site_ids, key=leader_id.__ne__)
         self._refusing_ids: set[str] = set()
+        self._start_s = asyncio.get_running_loop().time()
 
     def __iter__(self) -> Iterator[tuple[str, Transport]]:
         for site_id in self._site_ids:
             yield site_id, self._transport
         for site_id, relay_id in itertools.permutations(self._site_ids, 2):
-            if site_id not in self._refusing_ids:
+            if site_id not in self._refusing_ids and self._transport.get_answer_time_s(site_id) < self._start_s:
                 yield site_id, RelayTransport(self._transport, relay_id, self._links)
 
     def record_error(self, site_id: str, error: Exception) -> None:

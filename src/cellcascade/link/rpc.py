@@ -1,6 +1,7 @@
 """Typed calls between nodes, independent of the transport that carries them."""
 
 import asyncio
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
@@ -104,6 +105,10 @@ class Transport(ABC):
     @abstractmethod
     async def send_request(self, peer_id: str, name: str, body: bytes, priority: Priority, timeout_s: float) -> bytes:
         """Return the encoded response, or raise CallError. Waiting for budget does not count toward `timeout_s`."""
+
+    def get_answer_time_s(self, site_id: str) -> float:
+        """Return the event loop's time at which the site last answered any call, if the transport records that."""
+        return -math.inf
 
     async def call_method(
         self, peer_id: str, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float = 3.0

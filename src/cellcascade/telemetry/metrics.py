@@ -1,11 +1,12 @@
 """Converts a node's metrics and conditions to Prometheus metric families."""
 
+import functools
 import itertools
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
-from typing import NamedTuple
 
-from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric, generate_latest
+import msgspec
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
+from prometheus_client.utils import floatToGoString
 
 from cellcascade import __version__
 from cellcascade.model.training.scores import Quality
@@ -23,21 +24,15 @@ LABEL_NAMES = {
 """The names of the labels whose values follow the colons in a metric's key. The default is `kind`."""
 _SAMPLES_PER_PART = 500
 _HISTOGRAM_NAME = "escalation_stage_seconds"
+_BUCKET_LABELS = [{"le": str(bound_ms / 1000).replace("inf", "+Inf")} for bound_ms in BUCKET_BOUNDS_MS]
+_LABEL_ESCAPES = str.maketrans({"\\": r"\\", "\n": r"\n", '"': r"\""})
 
 
-class Sample(NamedTuple):
+class Sample(msgspec.Struct, frozen=True, gc=False):
     key: str
     """In the form of `NodeContext.metrics`."""
     value: float
     labels: dict[str, str] = {}
-
-
-@dataclass
-class _Collector:
-    families: list[Metric]
-
-    def collect(self) -> list[Metric]:
-        return self.families
 
 
 def list_node_samples(context: NodeContext) -> list[Sample]:
@@ -70,10 +65,8 @@ def list_histogram_samples(prefix: str, histograms: Histograms, labels: dict[str
     name = prefix + _HISTOGRAM_NAME
     for stage, (*row_counts, sum_ms) in zip(STAGES, histograms.tolist(), strict=True):
         stage_labels = labels | {"stage": stage}
-        for bound_ms, row_count in zip(BUCKET_BOUNDS_MS, itertools.accumulate(row_counts), strict=True):
-            yield Sample(
-                f"{name}_bucket", row_count, stage_labels | {"le": str(bound_ms / 1000).replace("inf", "+Inf")}
-            )
+        for bucket_labels, row_count in zip(_BUCKET_LABELS, itertools.accumulate(row_counts), strict=True):
+            yield Sample(f"{name}_bucket", row_count, stage_labels | bucket_labels)
         yield Sample(f"{name}_count", sum(row_counts), stage_labels)
         yield Sample(f"{name}_sum", sum_ms / 1000, stage_labels)
 
@@ -85,17 +78,27 @@ def format_samples(prefix: str, samples: Iterable[Sample]) -> Iterator[bytes]:
         name = sample.key.partition(":")[0]
         families.setdefault(name.rpartition("_")[0] if _HISTOGRAM_NAME in name else name, []).append(sample)
     for family, members in sorted(families.items()):
-        description = f"{family.replace('_', ' ').capitalize()}."
+        description = family.replace("_", " ").capitalize()
+        header = f"# HELP {prefix}{family} {description}.\n# TYPE {prefix}{family} {_get_type(family)}\n"
         for start in range(0, len(members), _SAMPLES_PER_PART):
-            metric = Metric(prefix + family.removesuffix("_total"), description, _get_type(family))
-            for key, value, labels in members[start : start + _SAMPLES_PER_PART]:
-                name, _, label_value = key.partition(":")
-                if label_value:
-                    names = LABEL_NAMES.get(name.removeprefix("fleet_"), "kind").split(":")
-                    labels = labels | dict(zip(names, label_value.split(":", len(names) - 1), strict=True))
-                metric.add_sample(prefix + name, labels, value)
-            text = generate_latest(_Collector([metric]))
-            yield text.split(b"\n", 2)[2] if start else text  # Only the first part has the HELP and TYPE lines.
+            lines = [prefix + _format_sample(sample) for sample in members[start : start + _SAMPLES_PER_PART]]
+            yield "".join(lines if start else [header, *lines]).encode()
+
+
+def _format_sample(sample: Sample) -> str:
+    """`prometheus_client` takes four times as long, because it validates and escapes each name of each sample."""
+    (name, _, label_value), labels = sample.key.partition(":"), sample.labels
+    if label_value:
+        names = LABEL_NAMES.get(name.removeprefix("fleet_"), "kind").split(":")
+        labels = labels | dict(zip(names, label_value.split(":", len(names) - 1), strict=True))
+    if labels:
+        name += "{" + ",".join(map(_format_label, sorted(labels.items()))) + "}"
+    return f"{name} {floatToGoString(sample.value)}\n"
+
+
+@functools.lru_cache(4096)
+def _format_label(label: tuple[str, str]) -> str:
+    return f'{label[0]}="{label[1].translate(_LABEL_ESCAPES)}"'
 
 
 def _get_type(name: str) -> str:

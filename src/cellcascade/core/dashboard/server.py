@@ -13,6 +13,7 @@ from cellcascade.core.dashboard.fleet_metrics import list_core_samples, list_hub
 from cellcascade.core.fleet_status import FleetStatus
 from cellcascade.generation.operator_messages import CoreStatus
 from cellcascade.node.context import NodeContext
+from cellcascade.node.loop_share import LoopShare
 from cellcascade.telemetry.endpoints import HttpEndpoints, Route
 from cellcascade.telemetry.http_connection import Request, Response, build_json_response
 from cellcascade.telemetry.metrics import Sample
@@ -95,9 +96,10 @@ class Dashboard:
             Sample("fleet_drifted_towers", item.node_count, {"input": name})
             for name, item in summary.drifted_inputs.items()
         )
+        share = LoopShare()
         for hub in summary.hubs:
             samples += list_hub_samples(hub, self._fleet_status.compute_hub_totals(hub.id), released)
-            await asyncio.sleep(0)
+            await share.pause_if_due()
         return samples
 
 

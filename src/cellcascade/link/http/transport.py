@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import math
 import re
 import socket
 import ssl
@@ -246,6 +247,9 @@ class HttpTransport(Transport):
         """Open this site's channel to a hub machine, or keep it open. This waits for no answer."""
         host, port = self._context.fleet.get_address(self._context.node_id, machine_id)
         await self._open_channel(machine_id, f"https://{format_endpoint(host, port)}").send_ping()
+
+    def get_answer_time_s(self, site_id: str) -> float:
+        return self._extension_ends_s.get(site_id, -math.inf) - BUSY_SITE_EXTENSION_S
 
     def _apply_fleet(self) -> Fleet:
         """Return the current fleet. A changed budget starts with empty buckets."""

@@ -93,7 +93,7 @@ def _format_sample(sample: Sample) -> str:
         labels = labels | dict(zip(names, label_value.split(":", len(names) - 1), strict=True))
     if labels:
         name += "{" + ",".join(map(_format_label, sorted(labels.items()))) + "}"
-    return f"{name} {floatToGoString(sample.value)}\n"
+    return f"{name} {floatToGoString(sample.value)}\n"  # type: ignore[no-untyped-call]
 
 
 @functools.lru_cache(4096)

@@ -47,7 +47,7 @@ def divide_towers(fleet: Fleet, release: Release, generation: int, has_groups: b
     if not has_groups:
         return Division(stage_ranks, {}, earlier)
     names = _select_label_names(fleet)
-    for item in ranks:
+    for item in ranks if names else ():
         labels = fleet.towers_by_id[item[1]].labels
         for name in names & labels.keys():
             groups[f"{name}={labels[name].casefold()}"].append(item)

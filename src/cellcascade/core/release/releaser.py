@@ -39,6 +39,8 @@ from cellcascade.storage.record_file import read_dispensable_record, write_recor
 
 TRIAL_FILE = "trial"
 REJECTION_CONDITION_S = 3600.0
+MAX_INLINE_RANK_COUNT = 2000
+"""Ranking 60,000 towers would stall the event loop for up to 1 s, just when the hubs ask for the new release."""
 MAX_CONTINUOUS_TOWER_COUNT = 400
 """A trial that watches more towers, as one with dozens of regions does, is evaluated once per report interval."""
 MIN_OBSERVED_INTERVAL_COUNT = 2
@@ -181,6 +183,10 @@ class Releaser:
         if trial and base.state.release.get_rollout(trial.generation) and not self._get_evaluator(trial):
             # Dividing 30,000 towers into waves takes half a second.
             self._start_evaluation(await asyncio.to_thread(self._build_evaluator, base, trial))
+            base = self._replica.snapshot
+        elif trial and len(self._context.fleet.towers) > MAX_INLINE_RANK_COUNT and not self._get_evaluator(trial):
+            seed = trial.generation + base.state.release.canary_salt
+            await asyncio.to_thread(selection.rank_towers, self._context.fleet, seed)  # This fills its cache.
             base = self._replica.snapshot
         self._update_conditions(base.state)
         released_evidence = self._evaluate_released_trial(base)

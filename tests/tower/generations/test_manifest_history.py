@@ -2,13 +2,15 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
-from cellcascade.generation.messages import READ_MANIFESTS
+from cellcascade.generation.messages import READ_MANIFESTS, ManifestList
 from cellcascade.link.datagram.frames import MAX_MESSAGE_BYTES
 from cellcascade.link.rpc import Priority, RejectedError
 from cellcascade.model.spec import Gate
 from tests.generation import sync_cluster
+from tests.generation.second_hub import add_second_hub
 from tests.generation.sync_cluster import TOWER_IDS, RateLimitedTransport, run_on_cluster
 
 TOWER_ID, *OTHER_IDS = TOWER_IDS
@@ -82,3 +84,25 @@ def test_unfinished_target_is_not_activated_after_a_missed_rollback(monkeypatch,
         assert imported not in list_activations(cluster)
 
     run_on_cluster(scenario)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_tower_that_returns_from_an_outage_fetches_each_manifest_once_and_keeps_its_parent(monkeypatch, seed):
+    manifests = []
+
+    async def delay_response(response, priority):
+        await asyncio.sleep(2)
+        manifests.extend(signed.body for signed in msgspec.msgpack.decode(response, type=ManifestList).manifests)
+
+    async def scenario(cluster):
+        await add_second_hub(cluster)
+        cluster.partition_nodes([TOWER_ID], set(cluster.nodes) - {TOWER_ID})
+        await cluster.advance_generations(3, OTHER_IDS)
+        intercept_manifests(monkeypatch, delay_response)
+        cluster.events.clear()
+        cluster.heal_partitions()
+        await cluster.wait_for_towers(4, 60)
+        assert len(manifests) == len(set(manifests)) == 3
+        assert cluster.list_events("parent_changed") == []
+
+    run_on_cluster(scenario, seed)

@@ -76,10 +76,11 @@ class BudgetPart(Enum):
 
 
 def select_budget_part(limits: ClassLimits, part: BudgetPart) -> ClassLimits:
+    if part is BudgetPart.WHOLE:
+        return limits
     (escalation, control, handshake, sync), empty = limits.values(), ClassLimit(0.0, 0.0, 0)
     lent_share, lent_bytes = handshake.rate_share + sync.rate_share, sync.fixed_bytes // 2
     parts = {
-        BudgetPart.WHOLE: (escalation, control, handshake, sync),
         BudgetPart.SHARED: (escalation, control, empty, empty),
         BudgetPart.BORROWED: (
             ClassLimit(0.35 * lent_share, sync.burst_s, lent_bytes),

@@ -45,6 +45,8 @@ class AccessCredit:
         self._standby: AccessCredit | None = None
         self._entitlement = Entitlement()
         self._is_lending = self._has_burst = False
+        self._limit_inputs: tuple[object, ...] = ()
+        """The values from which the budget's limits were last computed."""
         self.budget_part = BudgetPart.WHOLE
         self.mean_demand = self.peak_demand = 0.0
         self._sampled_bytes, self._sampled_s = 0, -math.inf
@@ -67,8 +69,19 @@ class AccessCredit:
     def is_needed(self, now_s: float) -> bool:
         if self._home:
             return self._scheduler.is_active(now_s) or not self._home._scheduler.is_hub_reachable(now_s)
-        is_busy = self._scheduler.sync_call_count > 0 or self._is_near_limit(self._guaranteed_rate)
-        return self._guaranteed_rate < self.link_rate and (is_busy or not self._entitlement.is_guaranteed)
+        return self._guaranteed_rate < self.link_rate and (self._is_busy() or not self._entitlement.is_guaranteed)
+
+    def is_lease_due(self, machine_id: str, now_s: float) -> bool:
+        """A quiet home tower holds credit only for bursts. It skips every second renewal, which leaves no gap."""
+        if not self.is_needed(now_s):
+            return False
+        lease = self.leases.get(machine_id)
+        if self._home or self._is_busy() or not (lease and lease.rate):
+            return True
+        return lease.start_s + CREDIT_LEASE_S <= now_s + 2 * HEARTBEAT_INTERVAL_S
+
+    def _is_busy(self) -> bool:
+        return self._scheduler.sync_call_count > 0 or self._is_near_limit(self._guaranteed_rate)
 
     def _is_near_limit(self, rate: float) -> bool:
         return ESCALATION_HEADROOM * self.peak_demand > ESCALATION_SHARE * rate
@@ -111,11 +124,21 @@ class AccessCredit:
                 rate += lease.lasting_rate
         self._access_rate = rate
         needs_renewal |= bool(self._home) and ESCALATION_SHARE * min(rate, self.link_rate) < self.peak_demand
-        if self._standby and self._standby._scheduler.machines and not scheduler.is_hub_reachable(now_s):
-            rate = max(rate, self._standby._access_rate)
-        rate, entitlement = min(self.link_rate, rate), self._entitlement
-        if self._home:  # A guest's escalations may use the idle share of transfers.
-            entitled_rate = 0.0 if scheduler.sync_call_count else self.link_rate
+        standby = self._standby
+        if standby and standby._access_rate > rate and standby._scheduler.machines:
+            rate = rate if scheduler.is_hub_reachable(now_s) else standby._access_rate
+        rate = min(self.link_rate, rate)
+        entitled_rate = 0.0 if scheduler.sync_call_count or not self._home else self.link_rate
+        inputs = rate, entitled_rate, self._entitlement, self.budget_part, scheduler.settings
+        if inputs != self._limit_inputs or self._has_burst != self._is_lending:
+            self._limit_inputs = inputs
+            self._set_limits(rate, entitled_rate, now_s)
+        return needs_renewal
+
+    def _set_limits(self, rate: float, entitled_rate: float, now_s: float) -> None:
+        """`entitled_rate` applies to a guest, whose escalations may use the idle share of transfers."""
+        scheduler, entitlement = self._scheduler, self._entitlement
+        if self._home:
             entitlement = Entitlement(entitled_rate, control_rate=min(GUEST_RATE_BYTES_PER_S, rate / 3))
         limits, nominal_rate = compute_class_limits(scheduler.settings, rate, entitlement._replace(burst_bytes=0))
         self._is_lending = round(nominal_rate) < round(self._entitlement.rate)
@@ -130,4 +153,3 @@ class AccessCredit:
             paid_rate = rate - entitlement.burst_bytes / BUDGET_WINDOW_S
             limits, nominal_rate = compute_class_limits(scheduler.settings, paid_rate, Entitlement())
         scheduler.budget.set_limits(select_budget_part(limits, self.budget_part), nominal_rate, now_s)
-        return needs_renewal

@@ -33,13 +33,16 @@ from cellcascade.node.context import NodeContext
 from cellcascade.node.resolver import resolve_host
 from cellcascade.node.timer import Timer
 
-MAX_CLOCK_SAMPLE_INTERVAL_S = 4.0
+MAX_CLOCK_SAMPLE_INTERVAL_S, MAX_STANDBY_CLOCK_SAMPLE_INTERVAL_S = 4.0, 12.0
+"""An idle standby's clock is sampled again when its first rows leave."""
 HEARTBEAT_LIFETIME_S = HANDSHAKE_TIMEOUT_S
 """The first estimate of the hub's clock lags by up to the duration of the handshake."""
 FIRST_HANDSHAKE_BACKOFF_S = 0.2
 MAX_HANDSHAKE_BACKOFF_S = 8.0
 FURTHER_SESSION_DELAY_RANGE_S = 0.3, 0.9
 HANDSHAKE_BUDGET_WAIT_S = 0.05
+LINK_OUTAGE_HEARTBEAT_COUNT = 25
+"""While neither hub answers, this many further heartbeats precede the next attempt to replace a standby's session."""
 TIMER_RESOLUTION_S = 0.002
 
 
@@ -209,11 +212,11 @@ class SessionManager:
     def _is_heartbeat_due(self, machine: MachineState, now_s: float) -> bool:
         """Without credit to renew, heartbeats only track the clock, so they slow down as the session ages."""
         session = machine.session
-        is_silent = now_s > machine.answered_s + 2 * HEARTBEAT_INTERVAL_S
-        if session is None or is_silent or self.credit.is_needed(now_s):
+        is_silent = now_s > machine.answered_s + HEARTBEAT_INTERVAL_S and machine.has_unanswered_request()
+        if session is None or is_silent or self.credit.is_lease_due(machine.machine_id, now_s):
             return True
-        interval_s = min((now_s - session.created_s) / 4, MAX_CLOCK_SAMPLE_INTERVAL_S)
-        return now_s >= session.synchronized_s + interval_s
+        max_interval_s = MAX_STANDBY_CLOCK_SAMPLE_INTERVAL_S if self._home else MAX_CLOCK_SAMPLE_INTERVAL_S
+        return now_s >= session.synchronized_s + min((now_s - session.created_s) / 4, max_interval_s)
 
     def _send_heartbeat(self, machine: MachineState, now_s: float) -> None:
         if machine.session is None or now_s > machine.session.created_s + SESSION_LIFETIME_S:
@@ -258,7 +261,9 @@ class SessionManager:
                 await self._create_session(machine)
             except CallError as error:
                 machine.address_index += machine.missed_heartbeat_count <= REKEY_MISSED_HEARTBEATS
-                machine.missed_heartbeat_count = 0  # The session may outlast an outage, so its next attempt can wait.
+                # The session may outlast an outage, so its next attempt can wait.
+                is_link_down = self._home and not self._home._scheduler.is_hub_reachable(time.monotonic())
+                machine.missed_heartbeat_count = -LINK_OUTAGE_HEARTBEAT_COUNT if is_link_down else 0
                 if str(error) != logged_reason:
                     logged_reason = str(error)
                     self._context.log.emit_event("key_exchange_failed", "warning", reason=logged_reason)
@@ -284,6 +289,19 @@ class SessionManager:
                 return traffic_class
         return None
 
+    async def _wait_for_handshake_budget(
+        self, machine: MachineState, budget: LinkBudget, size_bytes: int
+    ) -> TrafficClass | None:
+        """Return the class that has paid for a key exchange, or None if the old session answers again first."""
+        traffic_class = None
+        self._budget_waiter_count += 1
+        while machine.needs_key(time.monotonic()):
+            if (traffic_class := self._reserve_handshake(budget, size_bytes)) is not None:
+                break
+            await asyncio.sleep(HANDSHAKE_BUDGET_WAIT_S)
+        self._budget_waiter_count -= 1
+        return traffic_class
+
     async def _create_session(self, machine: MachineState) -> None:
         host, port = machine.address
         try:  # A slow lookup must not hold the handshake budget, which the other machines share.
@@ -293,10 +311,8 @@ class SessionManager:
         ip_address = addresses[machine.address_index % len(addresses)]
         # A guest's low rate would let failed attempts with one machine delay the others. Backoff bounds them.
         budget, size_bytes = (self._home or self)._scheduler.budget, compute_handshake_bytes(self._scheduler.settings)
-        self._budget_waiter_count += 1
-        while (traffic_class := self._reserve_handshake(budget, size_bytes)) is None:
-            await asyncio.sleep(HANDSHAKE_BUDGET_WAIT_S)
-        self._budget_waiter_count -= 1
+        if (traffic_class := await self._wait_for_handshake_budget(machine, budget, size_bytes)) is None:
+            return
         try:
             grant, certificate = await request_key(self._credentials, machine.machine_id, ip_address, port + 1)
         finally:

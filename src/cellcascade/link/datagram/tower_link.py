@@ -149,16 +149,21 @@ class TowerLink(Transport):
         scheduler, calls, machine = hub.scheduler, hub.calls, hub.scheduler.machines[peer_id]
         is_sync = priority is Priority.SYNC
         traffic_class = TrafficClass.SYNC if is_sync else TrafficClass.CONTROL
-        results = asyncio.Queue[tuple[int, bytes] | CallError](1)
+        future: asyncio.Future[tuple[int, bytes] | CallError] = asyncio.get_running_loop().create_future()
+
+        def set_result(result: tuple[int, bytes] | CallError) -> None:
+            if not future.cancelled():
+                future.set_result(result)
+
         slot = await hub.free_slots[traffic_class].get()
         is_long_poll = priority is Priority.LONG_POLL
-        call = ScheduledCall(machine, traffic_class, slot, message, timeout_s, results.put_nowait, is_long_poll)
+        call = ScheduledCall(machine, traffic_class, slot, message, timeout_s, set_result, is_long_poll)
         calls.calls.append(call)
         if is_sync:
             scheduler.start_transfer(time.monotonic())
         try:
             self._send_frames()
-            result = await results.get()
+            result = await future
         finally:
             scheduler.sync_call_count -= is_sync
             hub.free_slots[traffic_class].put_nowait(slot)
@@ -189,7 +194,7 @@ class TowerLink(Transport):
                 self._standby.scheduler.handle_datagram(datagram, arrival_s, now_s)
                 if len(datagram) == EXCHANGE_ID_BYTES:
                     self._home.sessions.request_check()
-            if self._home.calls.is_run_needed or self._standby.calls.is_run_needed:
+            if self._home.calls.needs_run(now_s) or self._standby.calls.needs_run(now_s):
                 self._send_frames()
 
     def send_frames(self, now_s: float, ahead_s: float) -> float:

@@ -91,6 +91,10 @@ class MachineState:
         silent_since_s = self.flows[CALL_CHANNEL].silent_since_s
         return self.is_live() and now_s < silent_since_s + SILENCE_TIMEOUT_S + self.heartbeat_round_trip_s
 
+    def has_unanswered_request(self) -> bool:
+        """Return whether a request has left since the machine's latest response."""
+        return any(flow.sent_s > self.answered_s for flow in self.flows.values())
+
     def needs_key(self, now_s: float) -> bool:
         if self.session is None or self.is_reset:
             return True

@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from cellcascade.config.fleet import Fleet
 from cellcascade.generation.chain import list_release_generations
 from cellcascade.generation.manifest import Release, Signed
 from cellcascade.generation.manifest_store import ManifestStore
@@ -51,6 +52,7 @@ class HubPoller:
         self._failures = FailureLog(context.log, "hub_poll_failed")
         self._start_time = 0.0
         self._parent_ids: tuple[str, ...] = ()
+        self._fleet: Fleet | None = None
         self._placement = self._get_placement()
         """The home hub's ID, and the record key and standby that polls name."""
         self._wake_events: list[asyncio.Event] = []
@@ -58,6 +60,8 @@ class HubPoller:
         """Each machine, with the record key, that has answered a poll of this process with an active generation."""
         self._asking_ids: set[str] = set()
         """The machines whose last status had `needs_manifest`."""
+        self._silent_ids: set[str] = set()
+        """The machines that did not answer their last poll."""
 
     async def run(self) -> None:
         self._start_time = asyncio.get_running_loop().time()
@@ -127,13 +131,18 @@ class HubPoller:
     def _get_placement(self) -> tuple[str, Activation]:
         return self._context.fleet.get_hub(self._context.node_id).id, self._recorder.build_activation(0)
 
-    def _update_parent(self) -> None:
-        context, hubs = self._context, self._hubs
-        home, standby = context.fleet.get_hub(context.node_id), context.fleet.get_standby_hub(context.node_id)
-        hubs.set_machines(*(tuple(machine.id for machine in hub.machines) if hub else () for hub in (home, standby)))
+    def _apply_fleet(self, fleet: Fleet) -> None:
+        entries = fleet.get_hub(self._context.node_id), fleet.get_standby_hub(self._context.node_id)
+        self._hubs.set_machines(*(tuple(machine.id for machine in hub.machines) if hub else () for hub in entries))
         if (placement := self._get_placement()) != self._placement:
             self._placement = placement
             self._state.handle_placement_change()
+        self._fleet = fleet
+
+    def _update_parent(self) -> None:
+        context, hubs = self._context, self._hubs
+        if context.fleet is not self._fleet:
+            self._apply_fleet(context.fleet)
         now_s, reason = asyncio.get_running_loop().time(), hubs.reason
         hubs.update_parent(now_s, context.fleet.distribution, self._recorder.needs_two_machines())
         context.is_parent_standby = hubs.reason is not None
@@ -161,6 +170,8 @@ class HubPoller:
         status = None
         try:
             status = await self._transport.call_method(machine_id, WATCH_HUB if hold_s else POLL_HUB, poll, timeout_s)
+            if self._defer_adoption(hub, machine_id, status):
+                return True
             if status.is_release_deferred:
                 poll = replace(poll, hold_ms=0, defers_large_release=False)
                 status = await self._transport.call_method(machine_id, FETCH_RELEASE, poll, FETCH_TIMEOUT_S)
@@ -170,6 +181,7 @@ class HubPoller:
                 await self._adopt_release(machine_id, status.release)
         except SYNC_ERRORS as error:
             if status is None:
+                self._silent_ids.add(machine_id)
                 context.settings_offers.pop(machine_id, None)
             hub.responsive_ids.discard(machine_id)
             hub.unreachable_ids.add(machine_id)
@@ -186,6 +198,22 @@ class HubPoller:
         hub.responsive_ids.add(machine_id)
         hub.unreachable_ids.discard(machine_id)
         await self._handle_status(hub, machine_id, status, uptime_s, placement)
+        return True
+
+    def _defer_adoption(self, hub: HubState, machine_id: str, status: HubStatus) -> bool:
+        """Return whether `machine_id` is back with a new release, which the parent's next long poll then adopts.
+
+        After an outage of the link, the probes of all machines would otherwise fetch the same manifests, and meanwhile
+        the hub would count as unreachable.
+        """
+        was_silent = machine_id in self._silent_ids
+        self._silent_ids.discard(machine_id)
+        has_release = status.release is not None or status.is_release_deferred
+        if not (was_silent and has_release and self._state.phase is Phase.SERVING and machine_id in hub.machine_ids):
+            return False
+        hub.responsive_ids.add(machine_id)
+        hub.unreachable_ids.discard(machine_id)
+        self._update_parent()
         return True
 
     async def _handle_status(

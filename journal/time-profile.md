@@ -133,3 +133,28 @@ also served 2.5 times as many towers. So this run says nothing about the main fi
 The question for many machines: do 9,000 real towers that lose a hub and the leading site get every acknowledged delta folded exactly once, and a rollback in time? No run has shown it,
 and simulated hubs predict too little of the core's load. `fleet_9000_incidents_light` is the smallest run that answers it: 83 machines, at a tenth of the request rate. It runs once
 before the changes for speed and once after them.
+
+### Before the changes for speed
+
+The daemons were those of `b91656bf`, and the run cost about 145 core-hours. Steal time was 2.1% on average, under 1% on both sites, and 30% on the worst tower host.
+The limits are those of the first table. Half the load's time ran a model of 4 MB, whose deltas have 150 kB.
+
+| Phase | Limit | Half | 90% | Last | Up to the 90%, the machines were | The last ones |
+| --- | --- | --- | --- | --- | --- | --- |
+| A local decision | 0.1 ms | 1.7 ms | p99: 14 ms | p99.9: 37 ms | Tower processes: 22 to 31% computing, 3% in the kernel, 2 to 8% in the run queue, under 1% on disk | More work: 25 towers share a process, and apply a patch together |
+| An escalation | 18 ms | 24.3 ms | p99: 52 ms | Cut off at 60 ms | Of the mean: 20.7 ms on the link, 1.5 in the tower, 1.2 unread, 1.1 in the hub | 58% of the misses are tower stalls, and 36% link delay |
+| **Escalations on time** | 99.996% | | | **98.98%** | | By steal time: 99.7 to 99.9% under 1%, 99.1% to 3%, 96.2% above. 99.6% before the import, 98.2% after it |
+| A delta of 9 kB, sealed to acknowledged (71,388) | 0.07 | 0.32 | 2.2 | 38 | Waiting for the hub's control process: 18% computing, 7 to 18% in the run queue | More work: three hubs of 260 to 300 towers share three hosts |
+| The same with 150 kB (39,228) | 0.65 | 1.7 | 3.9 | 52 | The same | The same: a machine takes 16 uploads at a time |
+| **A fold, commit to final** (14) | 0.15 | **6.3** | **11** | **20** | **Waiting for the core,** whose loop ran 70 to 83% of the time | More work: 1.8 to 3.4 s with the small model and no fault. Four quorum writes timed out |
+| Its release to 9,000 towers | 0.1 | 0.9 | 1.4 | 3.7 | Waiting for the end of a poll | The three crowded hubs |
+| A hub is lost: 125 towers use their standby | 0.06 | 0.66 | 1.1 | 1.5 | Waiting for unanswered rows, of which a tower now has two a second | Less work |
+| The leading site is lost: the other leads | The lease | | | 4.6 | Waiting for the lease | |
+| **A rollback during both losses,** command to 7,925 towers | 0.15 | **2.3** | **3.1** | **12.8** | 1.1 s in the core, whose loop ran 78%; then waiting for polls. Hubs were 69% idle | The crowded hubs. Their towers moved to a standby, which already had the rollback |
+| 1,075 towers return from a reboot | 0.8 | 5.0 | 7.2 | 8.9 | Starting processes, and waiting for sessions; 68% idle | Slower machines: 5% steal time |
+| `publish` of 4 MB, command to commit | 1 | | | 12 | Waiting for the core | |
+| That import, commit to 9,000 towers | 16 | 55 | 71 | 165 | Waiting: 8 s for the hubs' trial, and 45 s for the canaries | Slower machines: 23% steal time |
+| `status`, with 0.8 s for the program's start | 0.9 | 2.2 | | 5.9 | Waiting for the core | |
+
+**Answer:** all 113,333 acknowledged deltas were folded exactly once, and the checker recomputed each generation from them. The last fold was final 63 s after the load's end, which is just over two
+periods. There was no wrong label, generation or budget. 42,554 of 133 million decisions were late fallbacks. The lost hub's towers had 99.76% on time from 1 s after the loss.

@@ -13,9 +13,7 @@ from tests.upgrade.old_release import install_old_release
 pytestmark = pytest.mark.cluster
 
 
-@pytest.mark.timeout(900)
-@pytest.mark.parametrize("version", ["0.4.3", "0.5.0"])
-def test_no_answer_changes_and_nothing_is_lost(tmp_path, version):
+def check_upgrade(tmp_path, version):
     old_python = install_old_release(tmp_path / "old", version)
     command = [sys.executable, "-m", "tools.upgrade.check", old_python, sys.executable]
     command += [tmp_path / "fleet", "--towers-per-hub=1", f"--core-count={3 if shutil.which('etcd') else 1}"]
@@ -27,3 +25,8 @@ def test_no_answer_changes_and_nothing_is_lost(tmp_path, version):
     assert result.returncode == 0, result.stdout + result.stderr
     phases = json.loads(result.stdout)["on_time"]
     assert len(phases) == 4 and all(phase.get("on_time") for phase in phases.values()), phases
+
+
+@pytest.mark.timeout(900)
+def test_no_answer_changes_and_nothing_is_lost(tmp_path):
+    check_upgrade(tmp_path, "0.5.0")

@@ -68,8 +68,8 @@ def test_calls_of_a_cut_off_tower_wait_without_polling_and_leave_when_a_heartbea
         fleet.run_until(20)
         runs = count_calls(monkeypatch, fleet, CallScheduler, "send_frames")
         fleet.run_until(30)
-        assert runs.total() / 10 < 2 * 8 and answered_ids == []
-        fleet.run_until(31.3)
+        assert runs.total() == 0 and answered_ids == []
+        fleet.run_until(31.1)
         assert sorted(answered_ids) == sorted(fleet.machines)
 
 

@@ -52,17 +52,11 @@ class CallScheduler:
         self.calls: list[ScheduledCall] = []
         self.is_run_needed = False
         """A response or a change of `calls` has made `send_frames` due before the time that it returned."""
-        self._is_waiting_for_hub = False
-        """Whether a call waits for the control reserve of an unreachable hub."""
         self._scheduler = scheduler
         self._random = random
         self._transfer: tuple[ScheduledCall, OutgoingCall] | None = None
         self._review_s = -math.inf
         """Until then, only `_transfer` has frames to send, unless `is_run_needed` is set."""
-
-    def needs_run(self, now_s: float) -> bool:
-        """Return whether a response has made `send_frames` due before the time that it returned."""
-        return self.is_run_needed or (self._is_waiting_for_hub and self._scheduler.is_hub_reachable(now_s))
 
     def send_frames(self, now_s: float, ahead_s: float = SEND_AHEAD_S) -> float:
         """Finish calls, retransmit and send. Return when to run again, unless a response arrives earlier.
@@ -74,7 +68,7 @@ class CallScheduler:
             if send_s < math.inf:
                 return min(send_s, self._review_s)
         next_run_s = transfer_s = math.inf
-        self.is_run_needed, self._is_waiting_for_hub, self._transfer = False, False, None
+        self.is_run_needed, self._transfer = False, None
         active = []
         for call in self.calls.copy():
             attempt = self._update_call(call, now_s)
@@ -95,8 +89,6 @@ class CallScheduler:
                     next_run_s = min(next_run_s, send_s)
             for _, retransmit_s in attempt.in_flight.values():
                 next_run_s = min(next_run_s, retransmit_s, call.get_expiry_s(attempt.unanswered_since_s))
-        if self._is_waiting_for_hub:
-            next_run_s = min(next_run_s, max(self._scheduler.get_next_expiry_s(), now_s + EXPIRY_INTERVAL_S))
         self._review_s = min(next_run_s, now_s + MIN_RETRANSMIT_TIMEOUT_S)
         return min(next_run_s, transfer_s)
 
@@ -155,7 +147,10 @@ class CallScheduler:
                 )
                 is_control = call.traffic_class is TrafficClass.CONTROL
                 if is_control and not scheduler.has_control_capacity(machine, len(frame) + response_bytes, now_s):
-                    return self._wait_for_control_capacity(call, attempt, now_s)
+                    is_blocked = not (attempt.in_flight or scheduler.is_hub_reachable(now_s))
+                    call.blocked_since_s = min(call.blocked_since_s, now_s) if is_blocked else math.inf
+                    self._check_timeout(call, call.blocked_since_s, "is still silent", now_s)
+                    return now_s + EXPIRY_INTERVAL_S
                 waits_s = {
                     key: max(scheduler.compute_wait_s(key, len(frame), response_bytes, now_s), 0.0)
                     for key in _list_paying_classes(call, attempt)
@@ -182,17 +177,6 @@ class CallScheduler:
                 scheduler.record_transfer(exchange)
             attempt.record_send(timeout_s + self._random.uniform(0, MIN_RETRANSMIT_TIMEOUT_S / 4), now_s)
         return math.inf
-
-    def _wait_for_control_capacity(self, call: ScheduledCall, attempt: OutgoingCall, now_s: float) -> float:
-        """Return when to try again. An unreachable hub's reserve grows only when an exchange expires or returns."""
-        if attempt.in_flight or self._scheduler.is_hub_reachable(now_s):
-            call.blocked_since_s = math.inf
-            return now_s + EXPIRY_INTERVAL_S
-        call.blocked_since_s = min(call.blocked_since_s, now_s)
-        if self._check_timeout(call, call.blocked_since_s, "is still silent", now_s):
-            return math.inf
-        self._is_waiting_for_hub = True
-        return call.get_expiry_s(call.blocked_since_s)
 
     def _handle_response(
         self,

@@ -289,11 +289,6 @@ class LinkScheduler:
                     if machine.answered_s > exchange.sent_s + EXPIRY_INTERVAL_S:
                         self.mtu.record_loss(exchange)
 
-    def get_next_expiry_s(self) -> float:
-        """Return when `expire_exchanges` next releases an unanswered request."""
-        deadline_s = min([entry[0].deadline_s for entry in self._exchanges.values()], default=math.inf)
-        return max(deadline_s + RESPONSE_GRACE_S, self._next_expiry_s)
-
     def _handle_ping(self, payload: bytes, exchange: Exchange, now_s: float) -> None:
         flows = [flow for machine in self.machines.values() for flow in machine.flows.values()]
         self.model.record_ping(exchange, flows)

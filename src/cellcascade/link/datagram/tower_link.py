@@ -16,7 +16,7 @@ from cellcascade.link.datagram.frames import CHUNK_BYTES, MAX_MESSAGE_BYTES, SLO
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.link.datagram.path_monitor import PathMonitor
 from cellcascade.link.datagram.session_manager import SessionManager
-from cellcascade.link.datagram.tower_session import TowerSession
+from cellcascade.link.datagram.tower_session import MachineState, TowerSession
 from cellcascade.link.datagram.tower_sockets import TowerSockets
 from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import CallError, Priority, RejectedError, Transport, UnreachableError
@@ -59,6 +59,23 @@ class _HubConnection:
         self.free_slots = {kind: asyncio.LifoQueue[int]() for kind in (TrafficClass.CONTROL, TrafficClass.SYNC)}
         for slot in range(SLOT_COUNT):
             self.free_slots[TrafficClass.CONTROL if slot % 2 else TrafficClass.SYNC].put_nowait(slot)
+        self.outage_ended = asyncio.Event()
+        self.waiting_call_count = 0
+
+    def is_in_outage(self, now_s: float) -> bool:
+        return all(machine.is_in_outage(now_s) for machine in self.scheduler.machines.values())
+
+    async def wait_for_outage_end(self, machine: MachineState, timeout_s: float) -> None:
+        """Hold a new call back while no machine answers. Heartbeats and probes detect the end with less work."""
+        self.outage_ended.clear()
+        self.waiting_call_count += 1
+        try:
+            async with asyncio.timeout(timeout_s):
+                await self.outage_ended.wait()
+        except TimeoutError:
+            raise UnreachableError(f"{machine.machine_id} did not respond after {timeout_s} s") from None
+        finally:
+            self.waiting_call_count -= 1
 
     def get_estimates(self) -> PathEstimates:
         model, losses, credit = self.scheduler.model, self.scheduler.losses, self.sessions.credit
@@ -94,9 +111,9 @@ class TowerLink(Transport):
             context.metrics,
             time.monotonic(),
         )
-        self._home = _HubConnection(context, credentials, self.scheduler, self._sockets, self._send_frames)
+        self._home = _HubConnection(context, credentials, self.scheduler, self._sockets, self._handle_session)
         standby = self.scheduler.create_standby(time.monotonic())
-        self._standby = _HubConnection(context, credentials, standby, self._sockets, self._send_frames, self._home)
+        self._standby = _HubConnection(context, credentials, standby, self._sockets, self._handle_session, self._home)
         self._hubs = self._home, self._standby
         self._timer = Timer(self._send_frames)
         self._budget_timer = Timer(lambda: self.set_budget_part(BudgetPart.WHOLE))
@@ -147,6 +164,8 @@ class TowerLink(Transport):
         if hub is None:
             raise UnreachableError(f"{peer_id} is not a machine of this tower's hub or of its standby")
         scheduler, calls, machine = hub.scheduler, hub.calls, hub.scheduler.machines[peer_id]
+        if machine.is_live() and hub.is_in_outage(time.monotonic()):
+            await hub.wait_for_outage_end(machine, timeout_s)
         is_sync = priority is Priority.SYNC
         traffic_class = TrafficClass.SYNC if is_sync else TrafficClass.CONTROL
         future: asyncio.Future[tuple[int, bytes] | CallError] = asyncio.get_running_loop().create_future()
@@ -194,14 +213,25 @@ class TowerLink(Transport):
                 self._standby.scheduler.handle_datagram(datagram, arrival_s, now_s)
                 if len(datagram) == EXCHANGE_ID_BYTES:
                     self._home.sessions.request_check()
-            if self._home.calls.needs_run(now_s) or self._standby.calls.needs_run(now_s):
+            if self._home.calls.is_run_needed or self._standby.calls.is_run_needed:
                 self._send_frames()
+            if self._home.waiting_call_count or self._standby.waiting_call_count:
+                self._release_waiting_calls(now_s)
 
     def send_frames(self, now_s: float, ahead_s: float) -> float:
         """Keep the link busy for `ahead_s`, and return when the next frame can be sent."""
         if now_s >= self._send_s:
             self._run_calls(now_s, ahead_s)
         return self._send_s
+
+    def _handle_session(self) -> None:
+        self._send_frames()
+        self._release_waiting_calls(time.monotonic())
+
+    def _release_waiting_calls(self, now_s: float) -> None:
+        for hub in self._hubs:
+            if hub.waiting_call_count and not hub.is_in_outage(now_s):
+                hub.outage_ended.set()
 
     def _run_calls(self, now_s: float, ahead_s: float) -> None:
         self._send_s = self._home.calls.send_frames(now_s, ahead_s)

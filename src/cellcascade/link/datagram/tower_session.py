@@ -16,6 +16,7 @@ REKEY_MISSED_HEARTBEATS = 4
 """A restarted machine asks for a new key. No response means an outage, or that the clock estimate is wrong."""
 SILENCE_TIMEOUT_S = 1.5
 """Exceeds the hold time of a long poll, and the interval after which a lost heartbeat is repeated."""
+OUTAGE_TIMEOUT_S = 5.0
 MAX_CLOCK_DRIFT = 0.0002
 MAX_DEADLINE_MS = 2**32 - 1
 """After a suspension of 50 days, a request can precede the heartbeat that ends the expired session."""
@@ -90,6 +91,12 @@ class MachineState:
         """Return whether the machine has a session, and answers calls or heartbeats."""
         silent_since_s = self.flows[CALL_CHANNEL].silent_since_s
         return self.is_live() and now_s < silent_since_s + SILENCE_TIMEOUT_S + self.heartbeat_round_trip_s
+
+    def is_in_outage(self, now_s: float) -> bool:
+        """Return whether the machine has no session, or has long answered neither heartbeats nor probes."""
+        if now_s < self.answered_s + OUTAGE_TIMEOUT_S or self.is_responsive(now_s):
+            return False
+        return not self.is_live() or self.has_unanswered_request()
 
     def has_unanswered_request(self) -> bool:
         """Return whether a request has left since the machine's latest response."""

@@ -254,3 +254,17 @@ def test_towers_stay_with_their_machine_only_while_the_leader_has_lost_the_other
         assert refusals == [is_other_site_up or not is_leader, True]
 
     VirtualLoop(0).run_coroutine(list_refusals())
+
+
+def test_new_settings_discard_the_summary_of_a_hub_only_if_they_change_it():
+    async def scenario(hub):
+        await hub.status.get_summary()
+        hub.site_context.set_fleet(replace(hub.fleet, settings_version=2))
+        await asyncio.sleep(2)
+        with mock.patch.object(FleetSummarizer, "summarize_hub", side_effect=AssertionError):
+            assert (await hub.status.get_summary()).towers.tower_count == TOWER_COUNT
+        hub.site_context.set_fleet(replace(hub.fleet, towers=hub.fleet.towers[1:]))
+        await asyncio.sleep(2)
+        assert (await hub.status.get_summary()).towers.tower_count == TOWER_COUNT - 1
+
+    run_with_hub(scenario)

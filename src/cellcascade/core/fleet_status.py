@@ -6,7 +6,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Set
 
-from cellcascade.config.fleet import Hub
+from cellcascade.config.fleet import Fleet, Hub
 from cellcascade.core.contacts import Contacts
 from cellcascade.generation.waiting import consume_event
 from cellcascade.link.rpc import Empty, Peer, Router
@@ -257,8 +257,10 @@ class FleetStatus:
         """Delete the nodes that the fleet file no longer lists, and disconnect those without a recent report."""
         if (fleet := self._context.fleet) is not self._fleet:
             self._contacts = self._contacts.transfer_contacts(fleet)
-            self._fleet, self._summary, self._searches = fleet, None, {}
-            self._results_by_hub_id, self._served_ids_by_hub_id = {}, {}
+            self._results_by_hub_id = {  # Otherwise `status` would wait for all towers after each push.
+                key: result for key, result in self._results_by_hub_id.items() if _is_same_hub(self._fleet, fleet, key)
+            }
+            self._fleet, self._summary, self._searches, self._served_ids_by_hub_id = fleet, None, {}, {}
             for node_id in [node_id for node_id in self._reports if fleet.get_role(node_id) is None]:
                 for table in (self._reports, self._counted_reports, self._connected):
                     table.pop(node_id, None)
@@ -267,3 +269,11 @@ class FleetStatus:
         timeout_s = DISCONNECT_INTERVAL_COUNT * (fleet.telemetry.report_interval_s + self.get_report_delay_s())
         for node_id in self._contacts.expire_contacts(asyncio.get_running_loop().time() - timeout_s):
             del self._connected[node_id]
+
+
+def _is_same_hub(old: Fleet, new: Fleet, hub_id: str) -> bool:
+    """Return whether the hub's summary uses equal settings in both. The set of hubs decides the default standbys."""
+    if old.links != new.links or list(old.hubs_by_id) != list(new.hubs_by_id):
+        return False
+    has_same_towers = old.towers_by_hub_id[hub_id] == new.towers_by_hub_id[hub_id]
+    return has_same_towers and old.hubs_by_id[hub_id] == new.hubs_by_id[hub_id]

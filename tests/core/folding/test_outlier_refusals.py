@@ -6,6 +6,7 @@ import pytest
 
 from cellcascade.delta.messages import OFFER_BATCH, BatchOffer
 from cellcascade.delta.records import Refusal, RefusalReason
+from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.link.rpc import RetryLaterError
 from tests.core.support import build_delta
 from tests.core.virtual_core import run_on_core
@@ -38,3 +39,15 @@ async def test_site_confirms_no_refusal_that_it_cannot_store(core):
     core.nodes["east"].disk.is_full = True
     with pytest.raises(RetryLaterError, match="cannot write outlier-refusals"):
         await send_offer(core, BatchOffer([], [REFUSAL]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the sites' disks store the refusal")
+@run_on_core(run_simulated_hub, core_ids=("east",))
+async def test_refusal_outlasts_the_disks_of_the_core(core):
+    await send_offer(core, BatchOffer([], [REFUSAL]))
+    core.nodes["east"].power_off()
+    core.nodes["east"].disk.restore_files({})
+    core.nodes["east"].restart()
+    await asyncio.sleep(30)
+
+    assert (await send_offer(core, BatchOffer([REFUSAL.id]))).refusals == [REFUSAL]

@@ -7,6 +7,8 @@ first transmission from its last copy (journal/escalation-schedule.md). This mod
 import math
 from typing import NamedTuple
 
+import msgspec
+
 MAX_TICK_S = 0.007
 """A wake-up and a model call cost more than ten rows. The rest of the local deadline must absorb a stall."""
 _POLL_INTERVAL_S, _MAX_CHEAP_CALL_S, _AVALANCHE_SHARE = 0.004, 0.0003, 0.2
@@ -23,7 +25,7 @@ _MIN_FRAGMENT_TIME_S = 0.004
 _TARGET_MISS_RATE, _MAX_ATTEMPT_COUNT = 2e-5, 4
 
 
-class Schedule(NamedTuple):
+class Schedule(msgspec.Struct, frozen=True):
     slack_s: float = math.inf
     tick_s: float = MAX_TICK_S
     """A busy tower does all its I/O at this interval."""
@@ -81,7 +83,9 @@ def compute_poll_interval_s(tick_s: float, call_time_s: float, escalation_share:
     Only a costly call or an avalanche of escalations justifies a longer wait (journal/tower-latency.md).
     """
     is_costly = call_time_s > _MAX_CHEAP_CALL_S or escalation_share > _AVALANCHE_SHARE
-    return min(tick_s, max(MAX_TICK_S - call_time_s, _POLL_INTERVAL_S) if is_costly else _POLL_INTERVAL_S)
+    can_wait = is_costly and MAX_TICK_S - call_time_s > _POLL_INTERVAL_S
+    interval_s = MAX_TICK_S - call_time_s if can_wait else _POLL_INTERVAL_S
+    return interval_s if interval_s < tick_s else tick_s
 
 
 def _compute_batching_time_s(slack_s: float) -> float:

@@ -197,7 +197,10 @@ class ConfidenceGate:
 
     def choose_actions(self, probabilities: Floats, decision_types: NDArray[np.uint8]) -> NDArray[np.uint8]:
         """A row without probabilities gets FAILED_ACTION."""
-        actions = np.fromiter(map(self.choose_action, probabilities.tolist(), decision_types.tolist()), np.uint8)
+        actions: NDArray[np.uint8] = probabilities.argmax(axis=1).astype(np.uint8)
+        for decision_type in self._action_costs:
+            rows = probabilities[is_selected := decision_types == decision_type].tolist()
+            actions[is_selected] = [self.choose_action(row, decision_type) for row in rows]
         actions[np.isnan(probabilities).any(axis=1)] = FAILED_ACTION
         return actions
 

@@ -79,8 +79,11 @@ class Calls:
         """
         (row_count, width), now_ns = features.shape, self.get_time_ns()
         self._history.open_calls.add(call := Call(self, row_count, issued_ns, on_finished, queued_ns))
-        rows = [features.tobytes()] if row_count == 1 else map(np.ndarray.tobytes, features)
-        requests: list[Request] = list(zip(call.request_ids, repeat(issued_ns), decision_types, rows, strict=False))
+        if row_count == 1:
+            requests: list[Request] = [(call.request_ids[0], issued_ns, decision_types[0], features.tobytes())]
+        else:
+            rows = map(np.ndarray.tobytes, features)
+            requests = list(zip(call.request_ids, repeat(issued_ns), decision_types, rows, strict=False))
         self._decider.queue_rows(width, requests, call.store_records, (now_ns, now_ns))
         self._request_step()
 
@@ -111,7 +114,7 @@ class Calls:
                     error = bytes([ErrorCode.NOT_READY])
                     self._history.replace_record(record[:_ERROR_OFFSET] + error + record[_ERROR_OFFSET + 1 :])
             raise
-        for request_id, record in zip(call.request_ids, sent_records, strict=True):
+        for request_id, record in enumerate(sent_records, call.request_ids.start):
             if record != call.counted_records[request_id]:  # It became a fallback after it was counted.
                 self._metrics[f"fallbacks_total:{get_fallback_reason(record).name.lower()}"] += 1
                 self._history.replace_record(record)

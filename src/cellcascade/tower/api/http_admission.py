@@ -59,8 +59,10 @@ class HttpAdmission:
             self._late_since_ns = now_ns
         elif now_ns > self._late_since_ns + _STATE_DELAY_NS:
             limit, self._limit_end_ns = min(limit, _MIN_REQUEST_LIMIT), now_ns + _STATE_DELAY_NS
-        limit += max(1 - latency_ns / _TARGET_LATENCY_NS, 1 / limit) if latency_ns < _TARGET_LATENCY_NS else -1 / 4
-        self._request_limit, self._answer_ns = max(limit, _MIN_REQUEST_LIMIT), now_ns
+        self._answer_ns = now_ns
+        if limit < math.inf:
+            limit += max(1 - latency_ns / _TARGET_LATENCY_NS, 1 / limit) if latency_ns < _TARGET_LATENCY_NS else -1 / 4
+            self._request_limit = max(limit, _MIN_REQUEST_LIMIT)
 
     def _finish_iteration(self) -> None:
         self._admitted_count = 0

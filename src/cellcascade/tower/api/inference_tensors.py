@@ -127,7 +127,11 @@ def decode_request(
         if tensor.name in arrays:
             raise InputError(f"input {tensor.name!r} is repeated")
         size_bytes = tensor.parameters.binary_data_size if tensor.parameters else None
-        binary_data, parts = None if size_bytes is None else body[offset : offset + size_bytes], []
+        binary_data = None if size_bytes is None else body[offset : (offset := offset + size_bytes)]
+        if len(body) <= _SLICE_BYTES:
+            arrays[tensor.name] = _decode_tensor(tensor, binary_data)
+            continue
+        parts = []
         for part in (tensor,) if len(tensor.data) <= _SLICE_BYTES else _slice_tensor(tensor):
             if time.monotonic() > pause_s:
                 yield
@@ -136,7 +140,6 @@ def decode_request(
         if part is not tensor and sum(map(len, parts)) != math.prod(tensor.shape):
             raise _build_data_error(tensor)
         arrays[tensor.name] = parts[0] if part is tensor else np.concatenate(parts).reshape(tensor.shape)
-        offset += size_bytes or 0
     if offset != len(body):
         raise InputError(f"the body has {len(body)} bytes; the JSON object and binary_data_size add up to {offset}")
     return header, arrays

@@ -54,7 +54,7 @@ class DriftDetector:
         self.peers: Reference | None = None
         self.usual: Reference | None = None
         """Pools the history, which a changed column does not enter."""
-        self._calibration = calibration
+        self._calibration, self._deviations = calibration, profiles.estimate_deviations(calibration)
         self._history: deque[Profile] = deque(maxlen=_MAX_HISTORY_LENGTH)
         self._history_time_s = -math.inf
         self._change_times_s = np.full(calibration.shape[1], np.inf)
@@ -63,9 +63,9 @@ class DriftDetector:
     def replace_calibration(self, calibration: Profile) -> "DriftDetector":
         """Return the detector for a generation with the same inputs. If its rows differ, so will the requests."""
         distances = np.abs(calibration[MEDIAN] - self._calibration[MEDIAN])
-        if (distances > profiles.estimate_deviations(calibration)).any():
+        if (distances > (deviations := profiles.estimate_deviations(calibration))).any():
             return DriftDetector(calibration)
-        self._calibration = calibration
+        self._calibration, self._deviations = calibration, deviations
         return self
 
     def list_findings(self) -> list[Finding]:
@@ -78,7 +78,7 @@ class DriftDetector:
             comparisons += [*self._compare_shapes(profile), *self._update_history(profile, now_s)]
         findings = []
         for name, expected, is_drifted, is_stuck in comparisons:
-            if len(columns := np.flatnonzero(is_drifted)):
+            if len(columns := is_drifted.nonzero()[0]):
                 shifts = np.abs(profile - expected)[LOW : HIGH + 1].max(axis=0) / self._estimate_deviations(expected)
                 findings += [
                     Finding(index, name, profile[MEDIAN, index], expected[MEDIAN, index], shifts[index], is_stuck)
@@ -87,7 +87,7 @@ class DriftDetector:
         self._recent_findings.append(findings)
 
     def _compare_ranges(self, profile: Profile) -> Iterator[_Comparison]:
-        margins = _CALIBRATION_RANGE_MARGIN * profiles.estimate_deviations(self._calibration)
+        margins = _CALIBRATION_RANGE_MARGIN * self._deviations
         yield _Comparison(
             _CALIBRATION, self._calibration, profiles.mark_outlying_columns(profile, self._calibration, margins)
         )
@@ -101,7 +101,7 @@ class DriftDetector:
 
     def _compare_shapes(self, profile: Profile) -> Iterator[_Comparison]:
         """The calibration rows show no stuck column: one that is constant on each tower varies in them too."""
-        calibration, deviations = self._calibration, profiles.estimate_deviations(self._calibration)
+        calibration, deviations = self._calibration, self._deviations
         reference = Reference(calibration, self.peers.scatter if self.peers else np.zeros_like(deviations))
         yield _Comparison(_CALIBRATION, calibration, profiles.mark_shifted_columns(profile, reference, deviations))
         if self.peers:
@@ -137,7 +137,7 @@ class DriftDetector:
 
     def _estimate_deviations(self, expected: Profile) -> ColumnValues:
         """Return those of the whole fleet. A change that is small for it does not count, however narrow one cell is."""
-        deviations = profiles.estimate_deviations(self._calibration)
+        deviations = self._deviations
         if not np.isnan(deviations).any():
             return deviations
         observed = profiles.estimate_deviations(expected)

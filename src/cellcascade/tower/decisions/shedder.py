@@ -48,7 +48,7 @@ class Shedder:
         self._uncertain_count = decay * self._uncertain_count + uncertain_count
 
     def get_uncertain_share(self) -> float:
-        return self._uncertain_count / max(self._computed_count, 1)
+        return self._uncertain_count / (self._computed_count if self._computed_count > 1.0 else 1.0)
 
     def shed_rows(self, chunks: list[Chunk], active: ServedModel | None) -> None:
         """Give each row the answer of its generation's fallback model, or else an error."""

@@ -26,9 +26,13 @@ from cellcascade.storage.watermarked_file import Freshness
 
 CALL_TIMEOUT_S = 2.0
 MAX_STARTING_CALL_COUNT = 24
-"""A write usually needs a TLS handshake with each machine. Hundreds at once would stall the leader's heartbeat."""
+"""Hundreds at once would stall the leader's heartbeat."""
 MAX_START_S = 0.1
-"""After this time, an unanswered call no longer delays the next one."""
+"""After this time, an unanswered call no longer delays the next one. It may need a TLS handshake."""
+MAX_CONNECTED_START_S = 0.01
+"""The same for a machine that answered its last call, and so has an open channel. A held call has no early answer."""
+CHECK_INTERVAL_S_PER_CALL = 0.0001
+"""Each check for a quorum visits all machines, so the answers of a large fleet are collected first."""
 
 
 class ForwardedRequest(msgspec.Struct, frozen=True):
@@ -146,8 +150,8 @@ class QuorumClient:
             if not pending:
                 raise RetryLaterError("too few hubs have stored the core's records")
             await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-            if len(pending) > MAX_STARTING_CALL_COUNT:  # Each check visits all machines.
-                await asyncio.wait(pending, timeout=MAX_START_S / 2)
+            if len(pending) > MAX_STARTING_CALL_COUNT:
+                await asyncio.wait(pending, timeout=CHECK_INTERVAL_S_PER_CALL * len(pending))
             for call in [call for call in pending if call.done()]:
                 if (answer := call.result()) and is_counted(pending[call], answer):
                     counted[pending[call]] = answer
@@ -164,7 +168,7 @@ class QuorumClient:
     async def _call_in_turn(self, machine_id: str, request: StoreRequest) -> Answer | None:
         async with self._start_slots:
             call = self._tasks.create_task(self._call_machine(machine_id, request))
-            await asyncio.wait([call], timeout=MAX_START_S)
+            await asyncio.wait([call], timeout=MAX_CONNECTED_START_S if machine_id in self.answers else MAX_START_S)
         return await call
 
     async def _call_machine(self, machine_id: str, request: StoreRequest) -> Answer | None:

@@ -6,7 +6,7 @@ from cellcascade.core.polling import repeat_step
 from cellcascade.core.quorum.writer import QuorumWriter
 from cellcascade.core.release.releaser import Releaser
 from cellcascade.core.store.leadership import Leadership
-from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.replica import ConflictError, Replica
 from cellcascade.node.context import NodeContext
 
 CONDITION_NAME = "fold_not_final"
@@ -58,8 +58,13 @@ class FoldFinalizer:
 
     async def _record_progress(self) -> None:
         self._report_delay()
-        if self._leadership.can_commit() and (number := self._find_stored_fold()):
-            await self._finalize_fold(number)
+        while self._leadership.can_commit() and (number := self._find_stored_fold()):
+            version = self._replica.snapshot.record.version
+            try:
+                await self._finalize_fold(number)
+            except ConflictError:
+                if (await self._replica.read_snapshot()).record.version == version:
+                    raise
         if self._leadership.can_commit() and (new_lineages := self._list_new_lineages()):
             base = self._replica.snapshot
             lineages = (*base.state.release.stored_lineages, *new_lineages)[-STORED_LINEAGE_COUNT:]

@@ -41,8 +41,8 @@ CONDITION_NAME = "no_hub_quorum"
 CONFIRMATION_HOLD_S = 1.0
 ABSENCE_POLL_COUNT = 6
 """After a restart or a failover, the hubs need up to this many poll intervals to answer."""
-HEAD_START_S_PER_MACHINE = 0.001
-"""The hubs poll a new release first, so that the TLS handshakes of a write do not delay a rollback."""
+FOLD_WRITE_TIMEOUT_S = 2.0
+"""The write that awaits a new fold also stores its release. After this time, the release gets a write of its own."""
 REMOVAL_TIMEOUT_S = 300.0
 """A hub that has left the set joins again after this time, unless a push has removed it from the fleet file."""
 
@@ -74,6 +74,8 @@ class QuorumWriter:
         self._keyring = keyring
         self._progress = _Progress(Promise())
         self._blocked_since_s = math.inf
+        self._deferred_release, self._deferral_end_s = NO_RELEASE, 0.0
+        """The first release that had the last pending fold as its head, and until when it needs no write of its own."""
         self._removal_deadlines_s: dict[str, float] = {}
         """By ID, the hubs that a push is about to remove."""
         router.add_handler(CONFIRM_REQUEST, self._confirm_request)
@@ -131,8 +133,14 @@ class QuorumWriter:
         self._context.set_condition(CONDITION_NAME, problem if self._is_blocked() else None)
         if unfilled and self._can_write():
             await self._store_snapshot(await self._replica.read_snapshot(), unfilled=unfilled)
-        elif is_due:
+        elif is_due and not self._defer_release(self._replica.snapshot.state.release, now_s):
             await self._store_snapshot(self._replica.snapshot)
+
+    def _defer_release(self, release: Release, now_s: float) -> bool:
+        """Return whether `release` only commits a fold. Any later one may have a command, and is written at once."""
+        if release.head in release.pending_folds and release.head != self._deferred_release.head:
+            self._deferred_release, self._deferral_end_s = release, now_s + FOLD_WRITE_TIMEOUT_S
+        return release.sequence == self._deferred_release.sequence and now_s < self._deferral_end_s
 
     async def _await_generations(self, group_index: int) -> None:
         for number in _group_generations(self._replica.snapshot.state.release)[group_index]:
@@ -235,7 +243,6 @@ class QuorumWriter:
 
         # Hubs download no release that has no generation.
         request = StoreRequest(records, 0, MAX_HOLD_S, release.sequence if release.head else 0, generations)
-        await asyncio.sleep(HEAD_START_S_PER_MACHINE * len(self._context.fleet.machines_by_id))
         await self._client.store_records(request, is_quorum, unfilled or {})
         if state.promise == self._replica.snapshot.state.promise:
             old = self._progress if self._progress.promise == state.promise else _Progress(state.promise)

@@ -10,6 +10,8 @@ from cellcascade.generation.manifest import Release, compute_canary_rank
 
 STAGED_MACHINE_COUNT = 3
 MAX_CANARY_SALT_COUNT = 64
+SUFFICIENT_SERVING_COUNT = 50
+"""Half of the towers that a trial compares. Each further salt costs a hash of every tower's ID."""
 MAX_EXTRA_CANARY_COUNT = 2
 MAX_REPLACED_CANARY_COUNT = 8
 
@@ -36,14 +38,17 @@ def start_canary_stage(state: CoreState, fleet: Fleet, serving_ids: Collection[s
     """Release the head to `count_canaries` towers. Try salts until half of them are in `serving_ids`.
 
     The towers that would join next should be too, because a wider rank limit admits every tower before them.
+    A salt that selects SUFFICIENT_SERVING_COUNT of `serving_ids` needs neither.
     """
     generation, canary_count = state.release.head, count_canaries(fleet)
-    required_count, attempts = min(canary_count, len(serving_ids)) / 2, []
+    required_count, attempts = min(canary_count / 2, len(serving_ids) / 2, SUFFICIENT_SERVING_COUNT), []
     for attempt in range(MAX_CANARY_SALT_COUNT):
         salt = attempt << 32  # So that no other generation has the same seed.
         ranks = rank_towers(fleet, generation + salt)[: canary_count + MAX_EXTRA_CANARY_COUNT]
         is_serving = [tower_id in serving_ids for _, tower_id in ranks]
-        score = min(sum(is_serving[:canary_count]), required_count), all(is_serving[canary_count:])
+        serving_count = sum(is_serving[:canary_count])
+        is_sufficient = serving_count >= SUFFICIENT_SERVING_COUNT or not serving_ids
+        score = min(serving_count, required_count), is_sufficient or all(is_serving[canary_count:])
         attempts.append((score, salt, ranks[canary_count - 1][0] + 1))
         if score == (required_count, True):
             break

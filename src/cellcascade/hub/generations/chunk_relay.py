@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import itertools
 import math
 from dataclasses import dataclass, field
@@ -16,7 +17,7 @@ from cellcascade.hub.generations.read_window import ReadWindow
 from cellcascade.hub.generations.state import HubGenerationState
 from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.relay import RelayTransport
-from cellcascade.link.rpc import CallError, Peer, Router, Transport, UnreachableError
+from cellcascade.link.rpc import CallError, Peer, Priority, Router, Transport, UnreachableError
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.blob_store import BlobStore
 
@@ -27,6 +28,15 @@ SLOW_LINK_GRACE_S = 10.0
 """On a saturated link, slow polls often report no core link. An owner then keeps its chunks for this long."""
 DIRECT_RETRY_INTERVAL_S = 30.0
 """After a failed direct read from a site, reads are relayed for this long. Each failure costs a call timeout."""
+MAX_CONTROL_READ_BYTES = 4 << 10
+_READ_SMALL_BLOB = dataclasses.replace(READ_BLOB, priority=Priority.CONTROL)
+
+
+class _SiteSource(PeerSource):
+    async def _call_peer(self, peer_id: str, request: BlobRequest) -> BlobChunk:
+        """A spec uses the open channel. A transfer may need a TLS handshake, and waits behind a batch's chunks."""
+        is_small_blob = request.offset == 0 and request.length <= MAX_CONTROL_READ_BYTES
+        return await self._transport.call_method(peer_id, _READ_SMALL_BLOB if is_small_blob else READ_BLOB, request)
 
 
 @dataclass
@@ -128,11 +138,11 @@ class ChunkRelay:
         for site_id, relay_id in itertools.permutations(site_ids, 2):
             if site_id in unreachable_ids and relay_id not in unreachable_ids:
                 with contextlib.suppress(CallError):
-                    return await PeerSource(self._transport, [relay_id], unreachable_ids).read_chunk(request)
+                    return await _SiteSource(self._transport, [relay_id], unreachable_ids).read_chunk(request)
                 if relay_id not in unreachable_ids:
                     with contextlib.suppress(CallError):
                         return await self._read_from_unreachable_site(request, site_id, relay_id)
-        return await PeerSource(self._transport, site_ids, unreachable_ids).read_chunk(request)
+        return await _SiteSource(self._transport, site_ids, unreachable_ids).read_chunk(request)
 
     async def _read_from_unreachable_site(self, request: BlobRequest, site_id: str, relay_id: str) -> bytes:
         """The site may have returned, and all hubs share the budget between the sites, so retry the direct link."""

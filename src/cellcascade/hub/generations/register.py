@@ -23,6 +23,7 @@ from cellcascade.hub.topology import check_hub_member, list_peer_ids
 from cellcascade.link.rpc import CallError, Empty, Peer, Router, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.node.intervals import sleep_interval
+from cellcascade.node.notifier import Notifier
 from cellcascade.storage.watermarked_file import Freshness, WatermarkedFile
 
 FILE_NAME = "quorum"
@@ -51,6 +52,8 @@ class HubRegister:
         self, context: NodeContext, transport: Transport, router: Router, get_holdings: Callable[[], Holdings]
     ) -> None:
         self.records = Records()
+        self.holdings_changed = Notifier()
+        """Ends a hold before its next step."""
         self._context = context
         self._transport = transport
         self._get_holdings = get_holdings
@@ -107,7 +110,7 @@ class HubRegister:
         while not (answer := self._build_answer()).has_content(request):
             if loop.time() >= end_s or answer.records.promise > promise:
                 break
-            await asyncio.sleep(HOLD_STEP_S)
+            await self.holdings_changed.wait_until(lambda: self._build_answer().has_content(request), HOLD_STEP_S)
         return answer
 
     def _build_answer(self) -> Answer:

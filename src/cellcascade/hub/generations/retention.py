@@ -13,13 +13,14 @@ from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.model_fetch import ModelFetcher
 from cellcascade.generation.model_store import has_model, list_model_blobs, load_spec
 from cellcascade.generation.quorum import decode_release
-from cellcascade.generation.transfer import download_blob
+from cellcascade.generation.transfer import BlobUnavailableError, download_blob
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
 from cellcascade.hub.generations.chunk_relay import ChunkRelay
 from cellcascade.hub.generations.state import PEER_COUNT, HubGenerationState
 from cellcascade.link.rpc import CallError, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
+from cellcascade.storage.blob_ref import BlobRef
 from cellcascade.storage.blob_store import BlobStore
 
 READ_ERROR_TIMEOUT_S = 6 * 3600
@@ -47,6 +48,8 @@ class GenerationRetention:
         self.list_pending_lineages: Callable[[], set[int] | None] = set
         self.lineage_heads: dict[int, int] = {}
         self.generation_bytes = 0
+        self.on_change: Callable[[], None] = lambda: None
+        """Called after each change of `state.stored`."""
         self.collection_lock = asyncio.Lock()
         """No generation is verified while garbage collection holds this."""
         self.update_requested = context.create_fleet_event()
@@ -58,6 +61,8 @@ class GenerationRetention:
         self._state = state
         self._failures = FailureLog(context.log, "generation_retention_failed")
         self._scanned_inputs: tuple[int, list[str]] | None = None
+        self._awaited_receipts: dict[int, BlobRef] = {}
+        self._receipt_added = asyncio.Event()
         self._has_copied_since_scan = self._has_logged_completion = False
         self._peer_read_expiry_s = math.inf
         self._unreadable_expiries_s: dict[int, float] = {}
@@ -68,6 +73,23 @@ class GenerationRetention:
         """The same according to the core, and the archived or expired ones."""
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._download_receipts())
+            await self._update_stored()
+
+    async def _download_receipts(self) -> None:
+        """A receipt has three times the size of the ledger, and a generation is complete without it."""
+        while True:
+            interval_s = self._context.fleet.distribution.poll_interval_s
+            await consume_event(self._receipt_added, interval_s if self._awaited_receipts else None)
+            for number, ref in list(self._awaited_receipts.items()):
+                with contextlib.suppress(CallError):  # Only a failed call is repeated.
+                    with contextlib.suppress(BlobUnavailableError, OSError):
+                        if number in self.list_retained():
+                            await download_blob(self._blobs, self._relay, ref)
+                    del self._awaited_receipts[number]
+
+    async def _update_stored(self) -> None:
         while True:
             try:
                 await self._retry_unreadable_files()
@@ -149,6 +171,8 @@ class GenerationRetention:
         for number in self._list_missing():
             if number not in resident and (manifest := self._store.manifests.get(number)):
                 try:
+                    if self._state.release and number in self._state.release.pending_folds:
+                        await self._download_small_blobs(manifest)
                     await self.fetch_model(fetcher, manifest, for_hub=False)
                     with contextlib.suppress(CallError):  # Towers may read them, as in a shadow run.
                         for package in manifest.tower.packages:
@@ -159,6 +183,18 @@ class GenerationRetention:
                 except SYNC_ERRORS as error:
                     self._failures.record_failure(error, generation=number)
                     self._state.handle_download_failure(error)
+
+    async def _download_small_blobs(self, manifest: Manifest) -> None:
+        """Read in one round trip those specs and patches that have one chunk. `fetch_model` repeats a failed read."""
+
+        async def try_download(ref: BlobRef) -> None:
+            with contextlib.suppress(*SYNC_ERRORS):
+                await download_blob(self._blobs, self._relay, ref)
+
+        async with asyncio.TaskGroup() as tasks:
+            for ref in (manifest.tower.spec, manifest.hub.spec, manifest.tower.patch, manifest.hub.patch):
+                if ref and ref.size_bytes <= self._relay.chunk_bytes:
+                    tasks.create_task(try_download(ref))
 
     async def fetch_model(self, fetcher: ModelFetcher, manifest: Manifest, *, for_hub: bool) -> None:
         """Copy a model that a peer holds without its package, which the peer may lack, so that no uplink is needed."""
@@ -250,9 +286,10 @@ class GenerationRetention:
                 await self._store.fetch_manifests(self._transport, source_id, [number])
         if (manifest := self._store.manifests.get(number)) and manifest.ledger:
             await download_blob(self._blobs, self._relay, manifest.ledger)
+            self._awaited_receipts[number] = manifest.receipt
+            self._receipt_added.set()
             if complete := await self._select_complete([number]):
                 self._set_stored(self._state.stored | complete)
-            await download_blob(self._blobs, self._relay, manifest.receipt)
 
     async def _select_complete(self, numbers: list[int]) -> dict[int, int]:
         def is_complete(manifest: Manifest) -> bool:
@@ -287,3 +324,4 @@ class GenerationRetention:
         descendants = (number for number in lineages if graph.manifests[number].kind != "import")
         self._superseded = {key for number in descendants for key in graph.list_contained(number)}
         self._context.metrics["stored_generations"] = len(lineages)
+        self.on_change()

@@ -55,6 +55,7 @@ class HubGenerationSync:
         )
         self._register = ActivationRegister(context, transport, router, state)
         self._quorum_register = HubRegister(context, transport, router, self._tracker.get_holdings)
+        self.stored.on_change = self._quorum_register.holdings_changed.notify_waiters
         state.list_registered_releases = lambda: self._quorum_register.records.releases
         add_manifest_handler(router, store.signed_manifests.get)
         router.add_handler(POLL_HUB, self._handle_tower_poll)

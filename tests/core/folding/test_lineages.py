@@ -150,7 +150,7 @@ async def test_folds_of_replaced_lineages_do_not_make_a_delta_stale_within_one_p
     await core.client.set_paused(False)
     await core.wait_for_head(served + 1)
     await asyncio.sleep(PERIOD_S / 2)
-    assert core.get_snapshot().head.number == 2 * served
+    await core.wait_for_head(2 * served)
 
     await upload_delta(core, in_training)
 

@@ -14,6 +14,7 @@ from cellcascade.link.rpc import CallError
 from cellcascade.model.spec import DecisionType
 from cellcascade.model.training.scores import HeadScore
 from cellcascade.telemetry.messages import COUNTER_NAMES, REPORT_HUB, NodeReport
+from cellcascade.telemetry.node_index import NodeIndex
 from cellcascade.telemetry.report_filter import ReportFilter
 from tests.core.support import MACHINE_IDS, SITE_IDS
 
@@ -83,7 +84,7 @@ class ScriptedFleet:
     async def _send_report(self, machine_id, site_id, report, towers):
         report_filter = self._filters[machine_id, site_id]
         with contextlib.suppress(CallError):
-            request = report_filter.build_report(report, towers)
+            request = report_filter.build_report(report, towers, NodeIndex(self._metrics))
             report_filter.handle_response(await self._core.nodes[machine_id].call_method(site_id, REPORT_HUB, request))
 
     def _serve_requests(self, tower_id, release):

@@ -110,6 +110,13 @@ class Transport(ABC):
         """Return the event loop's time at which the site last answered any call, if the transport records that."""
         return -math.inf
 
+    async def wait_during_outage(self, peer_id: str, timeout_s: float) -> bool:
+        """Wait at most `timeout_s` while the transport's own probes reach no machine of the hub of `peer_id`.
+
+        Return whether there was such an outage.
+        """
+        return False
+
     async def call_method(
         self, peer_id: str, method: Method[RequestT, ResponseT], request: RequestT, timeout_s: float = 3.0
     ) -> ResponseT:

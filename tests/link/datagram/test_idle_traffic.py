@@ -10,7 +10,9 @@ from cellcascade.link.datagram.access_credit import AccessCredit
 from cellcascade.link.datagram.call_scheduler import CallScheduler
 from cellcascade.link.datagram.session_manager import SessionManager
 from cellcascade.link.rpc import CallError, Method
-from tests.tower.escalation.standby_fleet import create_two_hubs, describe_fault
+from cellcascade.tower.escalation.batch_sender import BatchSender
+from cellcascade.tower.escalation.escalator import Escalator
+from tests.tower.escalation.standby_fleet import count_misses, create_two_hubs, describe_fault
 
 TOWER_ID = "tower-0-0"
 CONTROL_CALL = Method("virtual.transfer.v1", tuple[bytes, int], bytes, (Role.TOWER,))
@@ -79,3 +81,29 @@ def test_standby_gets_fewer_key_exchanges_while_the_whole_link_is_down(monkeypat
         attempts = count_calls(monkeypatch, fleet, SessionManager, "_create_session", get_hub_id)
         fleet.run_until(100)
     assert attempts["hub-1"] in expected_range
+
+
+def test_cut_off_tower_probes_one_machine_of_each_hub_and_misses_no_row_after_its_return(monkeypatch):
+    with create_two_hubs(30, (2, 0), (1, 1), [describe_fault("partition", TOWER_ID, 1, 19)]) as fleet:
+        fleet.run_until(10)
+        probes = count_calls(monkeypatch, fleet, BatchSender, "send_probe")
+        plans = count_calls(monkeypatch, fleet, Escalator, "_send_probes")
+        fleet.run_until(20)
+        assert 20 <= probes.total() <= plans.total()
+        assert count_misses(fleet, 20, 30) == 0
+
+
+def test_wait_during_an_outage_ends_with_the_first_response():
+    with create_two_hubs(30, (2, 0), (1, 1), [describe_fault("partition", "hub-0-*", 1, 19)]) as fleet:
+        tower, results = fleet.towers[TOWER_ID], {}
+
+        async def wait_for_hub(machine_id):
+            results[machine_id] = await tower.link.wait_during_outage(machine_id, 60)
+
+        fleet.run_until(10)
+        for machine_id in ("hub-0-a", "hub-1-a"):
+            tower.main_process.spawn_task(wait_for_hub(machine_id))
+        fleet.run_until(20)
+        assert results == {"hub-1-a": False}
+        fleet.run_until(20.9)
+        assert results["hub-0-a"]

@@ -112,6 +112,9 @@ class LinkScheduler:
     def is_hub_reachable(self, now_s: float) -> bool:
         return any(machine.is_responsive(now_s) for machine in self.machines.values())
 
+    def is_in_outage(self, now_s: float) -> bool:
+        return all(machine.is_in_outage(now_s) for machine in self.machines.values())
+
     def has_transfer(self) -> bool:
         """Return whether the link carries a transfer with either hub."""
         return self.sync_call_count > 0 or (self.sibling is not None and self.sibling.sync_call_count > 0)

@@ -40,7 +40,8 @@ HEARTBEAT_LIFETIME_S = HANDSHAKE_TIMEOUT_S
 FIRST_HANDSHAKE_BACKOFF_S = 0.2
 MAX_HANDSHAKE_BACKOFF_S = 8.0
 FURTHER_SESSION_DELAY_RANGE_S = 0.3, 0.9
-HANDSHAKE_BUDGET_WAIT_S = 0.05
+HANDSHAKE_BUDGET_WAIT_S, REPLACEMENT_BUDGET_WAIT_S = 0.05, 0.5
+"""The second applies to a machine that has a session."""
 LINK_OUTAGE_HEARTBEAT_COUNT = 25
 """While neither hub answers, this many further heartbeats precede the next attempt to replace a standby's session."""
 TIMER_RESOLUTION_S = 0.002
@@ -298,7 +299,7 @@ class SessionManager:
         while machine.needs_key(time.monotonic()):
             if (traffic_class := self._reserve_handshake(budget, size_bytes)) is not None:
                 break
-            await asyncio.sleep(HANDSHAKE_BUDGET_WAIT_S)
+            await asyncio.sleep(REPLACEMENT_BUDGET_WAIT_S if machine.is_live() else HANDSHAKE_BUDGET_WAIT_S)
         self._budget_waiter_count -= 1
         return traffic_class
 

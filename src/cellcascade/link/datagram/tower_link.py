@@ -16,7 +16,7 @@ from cellcascade.link.datagram.frames import CHUNK_BYTES, MAX_MESSAGE_BYTES, SLO
 from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.link.datagram.path_monitor import PathMonitor
 from cellcascade.link.datagram.session_manager import SessionManager
-from cellcascade.link.datagram.tower_session import MachineState, TowerSession
+from cellcascade.link.datagram.tower_session import TowerSession
 from cellcascade.link.datagram.tower_sockets import TowerSockets
 from cellcascade.link.identity.credentials import Credentials
 from cellcascade.link.rpc import CallError, Priority, RejectedError, Transport, UnreachableError
@@ -62,18 +62,15 @@ class _HubConnection:
         self.outage_ended = asyncio.Event()
         self.waiting_call_count = 0
 
-    def is_in_outage(self, now_s: float) -> bool:
-        return all(machine.is_in_outage(now_s) for machine in self.scheduler.machines.values())
-
-    async def wait_for_outage_end(self, machine: MachineState, timeout_s: float) -> None:
-        """Hold a new call back while no machine answers. Heartbeats and probes detect the end with less work."""
+    async def wait_for_outage_end(self, timeout_s: float) -> bool:
+        """Return False if no machine answers a heartbeat or a probe within `timeout_s`."""
         self.outage_ended.clear()
         self.waiting_call_count += 1
         try:
             async with asyncio.timeout(timeout_s):
-                await self.outage_ended.wait()
+                return await self.outage_ended.wait()
         except TimeoutError:
-            raise UnreachableError(f"{machine.machine_id} did not respond after {timeout_s} s") from None
+            return False
         finally:
             self.waiting_call_count -= 1
 
@@ -156,16 +153,28 @@ class TowerLink(Transport):
         """For load generators that seal requests in advance. Datagrams sealed this way bypass the budget."""
         return self.scheduler.machines[machine_id].session
 
+    async def wait_during_outage(self, peer_id: str, timeout_s: float) -> bool:
+        if (hub := self._find_hub(peer_id)) is None or not hub.scheduler.is_in_outage(time.monotonic()):
+            return False
+        await hub.wait_for_outage_end(timeout_s)
+        return True
+
+    def _find_hub(self, machine_id: str) -> _HubConnection | None:
+        return next((hub for hub in self._hubs if hub.sessions.get_machine(machine_id)), None)
+
     async def send_request(self, peer_id: str, name: str, body: bytes, priority: Priority, timeout_s: float) -> bytes:
         message = encode_message(name, body)
         if len(message) > MAX_MESSAGE_BYTES:
             raise RejectedError(f"the {name} request has {len(message)} bytes; the limit is {MAX_MESSAGE_BYTES}")
-        hub = next((hub for hub in self._hubs if hub.sessions.get_machine(peer_id)), None)
-        if hub is None:
+        if (hub := self._find_hub(peer_id)) is None:
             raise UnreachableError(f"{peer_id} is not a machine of this tower's hub or of its standby")
         scheduler, calls, machine = hub.scheduler, hub.calls, hub.scheduler.machines[peer_id]
-        if machine.is_live() and hub.is_in_outage(time.monotonic()):
-            await hub.wait_for_outage_end(machine, timeout_s)
+        if (
+            machine.is_live()
+            and scheduler.is_in_outage(time.monotonic())
+            and not await hub.wait_for_outage_end(timeout_s)
+        ):
+            raise UnreachableError(f"{peer_id} did not respond after {timeout_s} s")
         is_sync = priority is Priority.SYNC
         traffic_class = TrafficClass.SYNC if is_sync else TrafficClass.CONTROL
         future: asyncio.Future[tuple[int, bytes] | CallError] = asyncio.get_running_loop().create_future()
@@ -230,7 +239,7 @@ class TowerLink(Transport):
 
     def _release_waiting_calls(self, now_s: float) -> None:
         for hub in self._hubs:
-            if hub.waiting_call_count and not hub.is_in_outage(now_s):
+            if hub.waiting_call_count and not hub.scheduler.is_in_outage(now_s):
                 hub.outage_ended.set()
 
     def _run_calls(self, now_s: float, ahead_s: float) -> None:

@@ -40,7 +40,9 @@ class RecentRows:
         """Like `list_features`, for the rows that the previous call by `reader` did not return."""
         last_read = self._last_read_batches.get(reader)
         batches = list(itertools.takewhile(lambda batch: batch is not last_read, reversed(self._batches)))
-        self._last_read_batches[reader] = batches[0] if batches else last_read
+        if not batches:
+            return {}
+        self._last_read_batches[reader] = batches[0]
         return _group_features(batches[::-1])
 
     def take_rows(self) -> list[AnsweredRow]:

@@ -181,6 +181,8 @@ class WorkerSelector:
             targets = sorted(chain(*self._workers.values()), key=_get_probed_s)[:1]
         for worker in targets:
             worker.probed_s = now_s
+        if len(targets) > 1 and self._unanswered_count and self._scheduler.is_in_outage(now_s):
+            return [self._context.random.choice(targets)]  # Each machine still gets heartbeats.
         return targets
 
     def record_request(self, worker: HubWorker, exchange: Exchange, row_count: int) -> float:

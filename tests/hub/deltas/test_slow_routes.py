@@ -4,6 +4,7 @@ import asyncio
 
 from cellcascade.config.fleet import CoreNode
 from cellcascade.core.relay import add_relay_handlers
+from cellcascade.hub.deltas.peer_messages import REPLICATE_DELTA
 from cellcascade.link.upload import UploadChunk
 from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, run_on_cluster
 
@@ -34,3 +35,14 @@ async def test_partial_upload_is_kept_only_while_the_tower_reports_a_transfer(cl
     assert (await cluster.send_header("a", chunk)).next_offset == 100
     await asyncio.sleep(21)
     assert (await cluster.send_header("a", chunk)).next_offset == 0
+
+
+@run_on_cluster
+async def test_an_acknowledgement_does_not_wait_for_a_slow_third_machine(cluster):
+    cluster.nodes["c"].router.add_guard(REPLICATE_DELTA, lambda: asyncio.sleep(1.5))
+    chunks = [build_chunk(10, sequence) for sequence in range(3)]
+    for chunk in chunks:
+        await asyncio.wait_for(cluster.send_chunk("a", chunk), 0.4)
+        assert {"a", "b"} <= set(cluster.list_holders(chunk))
+    await asyncio.sleep(3)
+    assert [cluster.list_holders(chunk) for chunk in chunks] == 3 * [list(MACHINE_IDS)]

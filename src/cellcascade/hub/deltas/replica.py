@@ -13,7 +13,7 @@ from cellcascade.delta.records import DeltaId
 from cellcascade.delta.upload import DeltaHeader, Incarnations
 from cellcascade.generation.messages import BlobChunk
 from cellcascade.generation.view import GenerationView
-from cellcascade.generation.waiting import SYNC_ERRORS
+from cellcascade.generation.waiting import SYNC_ERRORS, cancel_tasks
 from cellcascade.hub.coalescer import Coalescer
 from cellcascade.hub.deltas.peer_messages import (
     READ_COPY,
@@ -35,6 +35,7 @@ from cellcascade.storage.disk import is_resource_error
 
 FETCH_CONCURRENCY = 8
 MAX_VOTABLE_ID_COUNT = 100_000
+THIRD_COPY_TIMEOUT_S = 0.1
 RECOVERY_CONDITION = "awaiting_hub_peers"
 
 StateMethod = Method[StateRequest, ReplicaState]
@@ -77,8 +78,10 @@ class DeltaReplica:
         self._votable_ids: set[DeltaId] | None = set()
         """Until recovery has finished: the deltas that no earlier process of this machine can have voted on."""
         self._peers: dict[str, PeerStatus] = {}
-        self._reads = Coalescer(partial(self._call_live_peers, READ_STATE))
-        self._replications = Coalescer(partial(self._call_live_peers, REPLICATE_DELTA))
+        self._reads = Coalescer(self._read_states)
+        self._replications = [
+            Coalescer(partial(self._replicate_to_peer, index)) for index in range(len(self.get_peers()))
+        ]
         router.add_handler(READ_STATE, self._handle_read_state)
         router.add_handler(READ_COPY, self._handle_read_copy)
         router.add_handler(REPLICATE_DELTA, self._handle_replicate)
@@ -89,9 +92,9 @@ class DeltaReplica:
         async with asyncio.TaskGroup() as tasks:
             for peer_index in range(len(self.get_peers())):
                 tasks.create_task(self._run_repair(peer_index))
+                tasks.create_task(self._replications[peer_index].run())
             tasks.create_task(self._store.run_scrubber())
             tasks.create_task(self._reads.run())
-            tasks.create_task(self._replications.run())
             await self._repeat_until_success(self._recover_state)
             await self._repeat_until_success(partial(self._recover_copies, self._store.verdicts.list_accepted_ids()))
             while not self._view.stored.has_copied_peers() or self._view.stored.has_unread_peer_generations():
@@ -141,19 +144,36 @@ class DeltaReplica:
         return max([self._view.get_head(), *(state.head_generation for state in states.values())])
 
     async def replicate_delta(self, delta_id: DeltaId) -> VerdictEntry:
-        """Return the verdict on `delta_id` once it is durable on two machines; otherwise raise RetryLaterError."""
+        """Return the verdict on `delta_id` once it is durable on two machines; otherwise raise RetryLaterError.
+
+        An acceptance is final, so it waits for the slower peer only for THIRD_COPY_TIMEOUT_S. That call continues.
+        """
         if self._store.verdicts.get_entry(delta_id).state is DeltaState.FOLDED:
             return VerdictEntry(DeltaState.FOLDED)
-        states = await self._replications.submit_item({delta_id: ()})
+        coalescers = dict(zip(self.get_peers(), self._replications, strict=True))
+        calls = [asyncio.create_task(coalescers[key].submit_item({delta_id: ()})) for key in self._list_called_ids()]
+        try:
+            await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
+            first = next(call.result() for call in calls if call.done())
+            is_accepted = self._store.verdicts.get_entry(delta_id).state is DeltaState.ACCEPTED
+            is_final = is_accepted and self._count_usable_holders(delta_id, first) >= 2
+            done, _ = await asyncio.wait(calls, timeout=THIRD_COPY_TIMEOUT_S if is_final else None)
+        finally:
+            await cancel_tasks(calls)
+        states = {peer_id: state for call in calls if call in done for peer_id, state in call.result().items()}
         verdict = self._store.verdicts.get_entry(delta_id)
-        holder_ids = list(self.list_holders(delta_id, states))
-        if verdict.state is DeltaState.ACCEPTED:  # A copy counts only beside weights into which it can be folded.
-            stored = {peer_id: state.stored_generations for peer_id, state in states.items()}
-            stored[self._context.node_id] = self._view.stored.get_lineages()
-            holder_ids = [key for key in holder_ids if self._store.lineages.get(delta_id) in stored[key].values()]
-        if len(holder_ids) < 2 or not await self._store.flush_verdicts():
+        if self._count_usable_holders(delta_id, states) < 2 or not await self._store.flush_verdicts():
             raise RetryLaterError(f"no verdict on {delta_id} is durable on two machines yet")
         return verdict
+
+    def _count_usable_holders(self, delta_id: DeltaId, states: dict[str, ReplicaState]) -> int:
+        """A copy counts only beside weights into which it can be folded."""
+        holder_ids = self.list_holders(delta_id, states)
+        if self._store.verdicts.get_entry(delta_id).state is not DeltaState.ACCEPTED:
+            return len(holder_ids)
+        stored = {peer_id: state.stored_generations for peer_id, state in states.items()}
+        stored[self._context.node_id] = self._view.stored.get_lineages()
+        return sum(self._store.lineages.get(delta_id) in stored[key].values() for key in holder_ids)
 
     def list_holders(self, delta_id: DeltaId, states: dict[str, ReplicaState] | None = None) -> tuple[str, ...]:
         """Return the machines that have this machine's verdict on `delta_id` and, if it is accepted, a copy.
@@ -372,8 +392,20 @@ class DeltaReplica:
         self._store.verdicts.merge_peer(verdicts)
         return state
 
-    async def _call_live_peers(
-        self, method: StateMethod, requests: list[dict[DeltaId, Incarnations]]
+    def _list_called_ids(self) -> list[str]:
+        """Return the live peers, or both if neither is."""
+        return [peer_id for peer_id, peer in self.get_peers().items() if peer.is_live] or list(self.get_peers())
+
+    async def _read_states(self, requests: list[dict[DeltaId, Incarnations]]) -> dict[str, ReplicaState]:
+        return await self._call_peers(self._list_called_ids(), READ_STATE, requests)
+
+    async def _replicate_to_peer(
+        self, peer_index: int, requests: list[dict[DeltaId, Incarnations]]
+    ) -> dict[str, ReplicaState]:
+        return await self._call_peers([list(self.get_peers())[peer_index]], REPLICATE_DELTA, requests)
+
+    async def _call_peers(
+        self, peer_ids: list[str], method: StateMethod, requests: list[dict[DeltaId, Incarnations]]
     ) -> dict[str, ReplicaState]:
         """Merge and return the states of the peers that respond."""
         states, request = {}, StateRequest(dict(item for deltas in requests for item in deltas.items()))
@@ -382,8 +414,7 @@ class DeltaReplica:
             with contextlib.suppress(CallError):
                 states[peer_id] = await self._merge_response(peer_id, method, request)
 
-        peers = self.get_peers()
-        await asyncio.gather(*map(collect_state, [peer_id for peer_id in peers if peers[peer_id].is_live] or peers))
+        await asyncio.gather(*map(collect_state, peer_ids))
         return states
 
     async def _fetch_missing_copies(self, peer_id: str, state: ReplicaState) -> None:

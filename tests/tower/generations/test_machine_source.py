@@ -2,6 +2,7 @@ import asyncio
 from collections import Counter
 
 import msgspec
+import pytest
 
 from cellcascade.generation.messages import BlobChunk, BlobRequest
 from cellcascade.lab.simulation.loop import VirtualLoop
@@ -27,22 +28,34 @@ class OrderedLink(Transport):
 
     async def download_chunks(self, source, chunk_count):
         async def read_chunks():
-            for _ in range(chunk_count // source.pipeline_depth):
-                await source.read_chunk(BlobRequest("0" * 64, 0, self.chunk_bytes))
+            for offset in offsets:
+                await source.read_chunk(BlobRequest("0" * 64, offset, self.chunk_bytes))
 
-        self._call_counts = Counter()
+        self._call_counts, offsets = Counter(), iter(range(0, chunk_count * self.chunk_bytes, self.chunk_bytes))
         await asyncio.gather(*(read_chunks() for _ in range(source.pipeline_depth)))
         return self._call_counts
 
 
 def test_a_machine_is_skipped_only_while_it_is_slow():
     async def run_downloads():
-        source = MachineSource(link := OrderedLink(), "abc", set())
+        source = MachineSource(link := OrderedLink(), "abc", set(), rate_bytes_per_s=30)
         assert await link.download_chunks(source, 60) == dict.fromkeys("abc", 20)
-        link.chunk_times_s["a"] = 2.0
-        assert (await link.download_chunks(source, 60))["a"] == 1
+        link.chunk_times_s["a"] = 0.8
+        assert (await link.download_chunks(source, 30))["a"] == 1
         link.chunk_times_s["a"] = 0.3
         await link.download_chunks(source, 180)
         assert await link.download_chunks(source, 60) == dict.fromkeys("abc", 20)
 
     VirtualLoop(0).run_coroutine(run_downloads())
+
+
+@pytest.mark.parametrize(
+    ("chunk_times_s", "max_duration_s"), [({"a": 60}, 60 * 0.3 + 5), (dict.fromkeys("abc", 10), 60 * 10 + 40)]
+)
+def test_an_overdue_chunk_is_requested_again_only_once(chunk_times_s, max_duration_s):
+    async def run_download():
+        source = MachineSource(link := OrderedLink(), "abc", set(), rate_bytes_per_s=30)
+        link.chunk_times_s |= chunk_times_s
+        await asyncio.wait_for(link.download_chunks(source, 60), max_duration_s)
+
+    VirtualLoop(0).run_coroutine(run_download())

@@ -14,6 +14,8 @@ class ManifestChain:
         self._keyring = keyring
         self.manifests: dict[int, Manifest] = {}
         self.signed_manifests: dict[int, Signed] = {}
+        self.content_hashes: dict[int, str] = {}
+        """A hub compares them for each poll, and `Manifest.content_hash` encodes all gates."""
 
     def add_manifest(self, signed: Signed) -> Manifest:
         """Verify and add `signed`; raise InputError if it is forged or contradicts a manifest in the chain."""
@@ -27,10 +29,11 @@ class ManifestChain:
             _check_hash(f"parent_hash of generation {number}", compute_manifest_hash(parent), manifest.parent_hash)
         self.manifests[number] = manifest
         self.signed_manifests[number] = signed
+        self.content_hashes[number] = manifest.content_hash
         return manifest
 
     def remove_manifest(self, number: int) -> None:
-        del self.manifests[number], self.signed_manifests[number]
+        del self.manifests[number], self.signed_manifests[number], self.content_hashes[number]
 
     def build_graph(self) -> GenerationGraph:
         return GenerationGraph(self.manifests, self.signed_manifests)

@@ -108,6 +108,7 @@ class GenerationInstaller:
             now = asyncio.get_running_loop().time()
             self._state.expire_tower_polls(now - TOWER_EXPIRY_POLL_COUNT * settings.poll_interval_s)
             try:
+                await self._install_served_rollback()
                 if self._has_lost_blobs():
                     await self._load_stored_generations()
                 await self._free_disk_space()
@@ -125,6 +126,17 @@ class GenerationInstaller:
                 self._is_download_urgent = False
                 await self._download_scope.run_operation(self._retention.download_models(self._fetcher, resident))
             await consume_event(self._release_changed, settings.poll_interval_s)
+
+    async def _install_served_rollback(self) -> None:
+        """A rollback to models that the machine serves needs no file, so it precedes all work on the disk."""
+        state = self._state
+        manifest = self._store.manifests.get(state.release.released) if state.release else None
+        if manifest is None or manifest.kind != "rollback" or manifest.number in self.load_reports:
+            return
+        served_hashes = map(self._store.content_hashes.get, state.loaded & state.available)
+        if not self._has_lost_blobs() and manifest.content_hash in served_hashes:
+            state.available.add(manifest.number)
+            await self._install_generation(manifest, is_downloaded=True)
 
     async def _load_stored_generations(self) -> None:
         """Serve the generations that are intact on disk, after a start or after the loss of a blob.
@@ -209,7 +221,7 @@ class GenerationInstaller:
             except SYNC_ERRORS as error:
                 self._failures.record_failure(error)
 
-    async def _install_generation(self, manifest: Manifest) -> None:
+    async def _install_generation(self, manifest: Manifest, is_downloaded: bool = False) -> None:
         release = self._state.release
         self._download_number = manifest.number
         staged = release.staged if release else None
@@ -218,7 +230,7 @@ class GenerationInstaller:
         abandoned = {self._staged_number} - {staged}
         if manifest.number == staged:
             self._staged_number = manifest.number
-        if await self._download_scope.run_operation(self._download_models(manifest)):
+        if is_downloaded or await self._download_scope.run_operation(self._download_models(manifest)):
             others = self._state.rank_generations(self._state.loaded - {manifest.number} - abandoned)
             await self._load_generations([manifest.number, *others])
             while (report := self.load_reports.get(manifest.number)) and report.error:

@@ -41,6 +41,7 @@ from cellcascade.storage.watermarked_file import Freshness
 RELEASE_FILE = "release"
 MAX_PENDING_POLLS_PER_SITE = 2
 WATCH_RETRY_S = 5.0
+PEER_RELEASE_WAIT_S = 0.25
 
 
 class ReleaseTracker:
@@ -201,18 +202,20 @@ class ReleaseTracker:
                     newest = await self._transport.call_method(site_id, WATCH_CORE, sequence, 1.1 * CORE_WATCH_S)
                     if newest > sequence:
                         sequence, self._preferred_site_id = newest, site_id
-                        await self._request_release(newest)
+                        await self._request_release(site_id, newest)
                     continue
             await asyncio.sleep(WATCH_RETRY_S if self._state.has_core_link else 1.0)
 
-    async def _request_release(self, sequence: int) -> None:
-        """In a large fleet, first wait one poll interval for the peer that polls for the hub."""
+    async def _request_release(self, site_id: str, sequence: int) -> None:
+        """In a large fleet, first wait for the peer that polls for the hub. A poll of a dead site delays nothing."""
 
         def has_release() -> bool:
             return self._state.release is not None and self._state.release.sequence >= sequence
 
-        if self._state.can_omit_core_poll(interval_s := self._context.fleet.distribution.poll_interval_s):
-            await self.state_changed.wait_until(has_release, interval_s)
+        if self._state.can_omit_core_poll(self._context.fleet.distribution.poll_interval_s):
+            await self.state_changed.wait_until(has_release, PEER_RELEASE_WAIT_S)
+        if not has_release() and self._pending_poll_counts[site_id] < MAX_PENDING_POLLS_PER_SITE:
+            await self._poll_site(site_id)
         if not has_release():
             self._core_poll_requested.set()
 

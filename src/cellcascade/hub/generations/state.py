@@ -91,9 +91,9 @@ class HubGenerationState:
 
     def _changes_models(self, target: int, poll: HubPoll) -> bool:
         """Return False if `target` only withdraws a round that the tower never ran."""
-        manifests = self._chain.manifests
+        manifests, hashes = self._chain.manifests, self._chain.content_hashes
         if manifests.keys() >= {target - 1, target, *poll.generations} and manifests[target - 1].kind == "learned":
-            return {manifests[number].content_hash for number in poll.generations} != {manifests[target].content_hash}
+            return {hashes[number] for number in poll.generations} != {hashes[target]}
         return True
 
     def handle_tower_poll(self, tower_id: str, poll: HubPoll, now: float, is_guest: bool) -> HubStatus:

@@ -4,6 +4,7 @@ The choice affects only availability. An activation is safe at either hub, becau
 """
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from cellcascade.config.distribution import DistributionSettings
@@ -12,6 +13,9 @@ from cellcascade.generation.messages import ACTIVATION_QUORUM, HubStatus
 FAILOVER_POLL_COUNT = 1
 RETURN_POLL_COUNT = 10
 """The number of poll intervals for which a reason for the standby must be present, and then absent."""
+SLOW_MARGIN_S = 0.25
+"""A machine is slow if it answers polls this much later than the fastest machine of its hub."""
+DELAY_DECAY_FACTOR = 0.5
 
 
 @dataclass
@@ -24,6 +28,30 @@ class HubState:
     """A machine that has not been polled yet is in neither set. Downloads update this one too."""
     status: HubStatus | None = None
     """The last response of any machine."""
+    poll_delays_s: dict[str, float] = field(default_factory=dict)
+    """By machine ID, the recent peak of the time that a poll took beyond its hold time."""
+
+    def record_poll_delay(self, machine_id: str, delay_s: float) -> None:
+        self.poll_delays_s[machine_id] = max(delay_s, DELAY_DECAY_FACTOR * self.poll_delays_s.get(machine_id, 0))
+
+    def is_slow(self, machine_id: str) -> bool:
+        delay_s = self.poll_delays_s.get(machine_id, 0)
+        return delay_s > SLOW_MARGIN_S and delay_s > SLOW_MARGIN_S + self._get_min_delay_s()
+
+    def is_status_outdated(self, machine_id: str, status: HubStatus) -> bool:
+        """A slow machine learns late what its peers have loaded, which says nothing about its hub."""
+        return self.is_slow(machine_id) and max(status.ready, default=0) < self.get_newest_ready()
+
+    def get_hedge_delay_s(self) -> float:
+        """Return when a call of up to three round trips is overdue."""
+        return SLOW_MARGIN_S + 3 * self._get_min_delay_s()
+
+    def _get_min_delay_s(self) -> float:
+        return min((self.poll_delays_s.get(key, 0) for key in self.responsive_ids), default=0)
+
+    def rank_machines(self, machine_ids: Iterable[str]) -> list[str]:
+        """Move the slow machines to the end, and the unresponsive ones after them."""
+        return sorted(machine_ids, key=lambda key: (key not in self.responsive_ids, self.is_slow(key)))
 
     def is_responsive(self) -> bool:
         return not self.responsive_ids.isdisjoint(self.machine_ids)

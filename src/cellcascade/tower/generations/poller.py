@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -14,10 +13,13 @@ from cellcascade.generation.manifest_store import ManifestStore
 from cellcascade.generation.messages import FETCH_RELEASE, POLL_HUB, WATCH_HUB, Activation, HubStatus
 from cellcascade.generation.signing import verify_record
 from cellcascade.generation.waiting import SYNC_ERRORS, consume_event
+from cellcascade.link.budget.buckets import BYTES_PER_S_PER_MBPS
+from cellcascade.link.datagram.link_scheduler import MIN_TRANSFER_SHARE
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import RetryLaterError, Transport
 from cellcascade.node.context import NodeContext
 from cellcascade.node.log import FailureLog
+from cellcascade.tower.generations.hedging import call_hedged
 from cellcascade.tower.generations.parent import HubState, ParentSelector
 from cellcascade.tower.generations.recorder import ActivationRecorder
 from cellcascade.tower.generations.state import Phase, TowerGenerationState
@@ -72,12 +74,14 @@ class HubPoller:
     async def _poll_hub(self, tasks: asyncio.TaskGroup, hub: HubState) -> None:
         """Poll the machines in turn, so that each knows the tower's generations and a stale one delays little.
 
-        A long poll goes only to a machine that answered its last poll. The others are probed in the background.
+        A long poll goes only to a machine that answered its last poll, and is not slow. The others are probed in the
+        background.
         """
         loop, random = asyncio.get_running_loop(), self._context.random
         woken = self._context.create_fleet_event()
         self._wake_events.append(woken)
         probes: dict[str, asyncio.Task[None]] = {}
+        extra_probe_times: dict[str, float] = {}
 
         async def probe_machine(machine_id: str) -> None:
             was_responsive = hub.is_responsive()
@@ -88,7 +92,15 @@ class HubPoller:
             if machine_id not in probes or probes[machine_id].done():
                 probes[machine_id] = tasks.create_task(probe_machine(machine_id))
 
-        for poll_index in itertools.count(random.randrange(1 << 16)):
+        def start_extra_probe(machine_id: str) -> None:
+            """At most once in a round of polls, so that a small budget suffices."""
+            if loop.time() >= extra_probe_times.get(machine_id, 0):
+                extra_probe_times[machine_id] = loop.time() + len(hub.machine_ids) * self._get_interval_s(hub)
+                start_probe(machine_id)
+
+        poll_index = random.randrange(1 << 16) - 1
+        while True:
+            poll_index += 1
             self._update_parent()
             if not hub.machine_ids:
                 await consume_event(woken)
@@ -99,6 +111,8 @@ class HubPoller:
                 start_probe(machine_id)
                 if not hub.is_responsive() and probes.keys() >= set(hub.machine_ids):
                     await consume_event(woken, self._get_interval_s(hub) / len(hub.machine_ids))
+            elif hub.is_slow(machine_id) and self._state.phase is Phase.SERVING and self._needs_long_poll(hub):
+                start_extra_probe(machine_id)
             elif not self._needs_long_poll(hub):
                 await self._poll_machine(hub, machine_id, hold_s=0)
                 await consume_event(woken, self._get_interval_s(hub) * random.uniform(0.9, 1.0))
@@ -109,7 +123,14 @@ class HubPoller:
                     for other_id in sorted(hub.responsive_ids):  # The whole hub may be lost.
                         start_probe(other_id)
                 elif loop.time() >= start_time + hold_s:
+                    for other_id in sorted(hub.responsive_ids - {machine_id}) if self._is_rollback_due(hub) else ():
+                        start_extra_probe(other_id)  # With two of them dead, the standby must record the activation.
                     await consume_event(woken, interval_s - MAX_HOLD_S)
+                elif self._is_rollback_due(hub):
+                    poll_index -= 1  # This machine has just answered. The next one may be dead.
+
+    def _is_rollback_due(self, hub: HubState) -> bool:
+        return hub.status is not None and 0 < self._state.get_active() < hub.status.urgent_generation
 
     def _needs_long_poll(self, hub: HubState) -> bool:
         """A home hub that has lost the core returns its record only in a long poll."""
@@ -160,16 +181,17 @@ class HubPoller:
 
     async def _poll_machine(self, hub: HubState, machine_id: str, hold_s: float) -> bool:
         """Return whether `machine_id` answered. Until its first activation, the tower takes releases from both hubs."""
-        context, state = self._context, self._state
+        context, state, loop = self._context, self._state, asyncio.get_running_loop()
         await self._recorder.save_move_count(can_decrease=state.phase is Phase.SERVING)
-        uptime_s = asyncio.get_running_loop().time() - self._start_time
+        uptime_s = loop.time() - self._start_time
         takes_release = hub is self._hubs.get_parent() or state.phase is not Phase.SERVING
         activation, placement = self._recorder.build_activation(state.get_active()), self._get_placement()
         poll = state.build_poll(activation, hold_s, takes_release, sends_manifest=machine_id in self._asking_ids)
         timeout_s = hold_s + context.fleet.distribution.poll_timeout_s
-        status = None
+        status, due_time = None, loop.time() + hold_s
         try:
             status = await self._transport.call_method(machine_id, WATCH_HUB if hold_s else POLL_HUB, poll, timeout_s)
+            hub.record_poll_delay(machine_id, loop.time() - due_time)
             if self._defer_adoption(hub, machine_id, status):
                 return True
             if status.is_release_deferred:
@@ -178,9 +200,10 @@ class HubPoller:
             (self._asking_ids.add if status.needs_manifest else self._asking_ids.discard)(machine_id)
             context.settings_offers[machine_id] = status.settings_version
             if status.release and takes_release:
-                await self._adopt_release(machine_id, status.release)
+                await self._adopt_release(hub, machine_id, status.release, is_urgent=bool(status.urgent_generation))
         except SYNC_ERRORS as error:
             if status is None:
+                hub.record_poll_delay(machine_id, loop.time() - due_time)
                 self._silent_ids.add(machine_id)
                 context.settings_offers.pop(machine_id, None)
             hub.responsive_ids.discard(machine_id)
@@ -223,6 +246,8 @@ class HubPoller:
         with contextlib.suppress(*SYNC_ERRORS):  # First, because the status starts a download, which deletes models.
             numbers = state.list_unrecorded_generations(status.available)
             await self._store.fetch_manifests(self._transport, machine_id, numbers)
+        if state.phase is Phase.SERVING and hub.is_status_outdated(machine_id, status):
+            return
         hub.status = status
         self._update_parent()
         if placement == self._placement:  # Otherwise the settings have changed since the poll was sent.
@@ -244,11 +269,27 @@ class HubPoller:
             with contextlib.suppress(*SYNC_ERRORS):
                 await self._store.fetch_manifests(self._transport, machine_id, range(numbers[-1], release.released))
 
-    async def _adopt_release(self, machine_id: str, signed: Signed) -> None:
+    async def _adopt_release(self, hub: HubState, machine_id: str, signed: Signed, is_urgent: bool) -> None:
         release = verify_record(signed, Release, self._keyring)
         numbers = list_release_generations(release)
         numbers += filter(None, [release.get_tower_shadow(self._context.node_id)])
+        if is_urgent and self._state.phase is Phase.SERVING and not self._store.manifests.keys() >= set(numbers):
+            await self._fetch_urgent_manifests(hub, machine_id, numbers)
         await self._store.fetch_manifests(self._transport, machine_id, numbers)
         if (target := release.get_target(self._context.node_id)) not in self._store.manifests:
             raise RetryLaterError(f"{machine_id} did not return the manifest of generation {target}")
         self._state.handle_release(release)
+
+    async def _fetch_urgent_manifests(self, hub: HubState, source_id: str, numbers: list[int]) -> None:
+        """Hedge the read from `source_id` once the link could have carried a manifest at its lowest share."""
+
+        async def fetch_from_machine(machine_id: str) -> bool:
+            with contextlib.suppress(*SYNC_ERRORS):
+                await self._store.fetch_manifests(self._transport, machine_id, numbers)
+            return self._store.manifests.keys() >= set(numbers)
+
+        size_bytes = max((len(signed.body) for signed in self._store.signed_manifests.values()), default=0)
+        rate_bytes_per_s = self._context.fleet.get_tower_budget_mbps(self._context.node_id) * BYTES_PER_S_PER_MBPS
+        delay_s = hub.get_hedge_delay_s() + size_bytes / (MIN_TRANSFER_SHARE * rate_bytes_per_s)
+        machine_ids = dict.fromkeys([source_id, *filter(hub.responsive_ids.__contains__, hub.machine_ids)])
+        await call_hedged(sorted(machine_ids, key=hub.is_slow), fetch_from_machine, delay_s)

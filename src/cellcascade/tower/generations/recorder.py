@@ -8,6 +8,7 @@ from cellcascade.generation.waiting import CancelScope
 from cellcascade.link.rpc import CallError, RetryLaterError, Transport, UnreachableError
 from cellcascade.node.context import NodeContext
 from cellcascade.storage.record_file import read_dispensable_record, write_record
+from cellcascade.tower.generations.hedging import call_hedged
 from cellcascade.tower.generations.parent import ParentSelector
 
 RECORD_KEY_FILE = "record-key"
@@ -60,28 +61,33 @@ class ActivationRecorder:
         """Return whether a record at the home hub needs two machines. One at the standby always does."""
         return not (self._has_persistent_watermark and self._recorded_key == self.get_record_key())
 
-    async def record_activation(self, number: int) -> None:
-        """Raise CallError unless enough machines of one hub have stored `number`."""
+    async def record_activation(self, number: int, is_urgent: bool) -> None:
+        """Raise CallError unless enough machines of one hub have stored `number`. `is_urgent` hedges the calls."""
         if self._context.has_reverted_move:  # Only an outdated hub would accept it, and the new one would not know.
             raise RetryLaterError("the tower's move has failed its trial; connect its new hub, or push again")
-        if not await self.scope.run_operation(self._write_records(number)):
+        if not await self.scope.run_operation(self._write_records(number, is_urgent)):
             raise UnreachableError(f"the parent hub changed before it had recorded generation {number}")
 
-    async def _write_records(self, number: int) -> None:
+    async def _write_records(self, number: int, is_urgent: bool) -> None:
         activation, hub = self.build_activation(number), self._hubs.get_parent()
         quorum = 1 if hub is self._hubs.home and not self.needs_two_machines() else ACTIVATION_QUORUM
         machine_ids, recorded_ids, cause = list(hub.machine_ids), set[str](), ""
         self._context.random.shuffle(machine_ids)
-        for machine_id in sorted(machine_ids, key=hub.responsive_ids.__contains__, reverse=True):
+
+        async def write_record_to_machine(machine_id: str) -> bool:
+            nonlocal cause
             try:
                 call = self._transport.call_method(machine_id, RECORD_ACTIVATION, activation, RECORD_TIMEOUT_S)
                 recorded_ids.update(await call)
             except CallError as error:
                 cause = f": {error}" if isinstance(error, RetryLaterError) else cause
-            if len(recorded_ids) >= quorum:
-                if hub is self._hubs.home and quorum == ACTIVATION_QUORUM:
-                    await self._save_record_key(activation.rehome_count)
-                return
+            return len(recorded_ids) >= quorum
+
+        delay_s = hub.get_hedge_delay_s() if is_urgent else None
+        if await call_hedged(hub.rank_machines(machine_ids), write_record_to_machine, delay_s):
+            if hub is self._hubs.home and quorum == ACTIVATION_QUORUM:
+                await self._save_record_key(activation.rehome_count)
+            return
         self._hubs.handle_record_failure(hub, asyncio.get_running_loop().time())
         awaited_ids = ", ".join(sorted(set(machine_ids) - recorded_ids))
         raise RetryLaterError(f"two hub machines must record the activation first; awaiting {awaited_ids}{cause}")

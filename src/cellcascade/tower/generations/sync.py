@@ -22,6 +22,7 @@ from cellcascade.generation.model_store import copy_model, list_model_blobs, rea
 from cellcascade.generation.signing import decode_signed
 from cellcascade.generation.transfer import BlobUnavailableError
 from cellcascade.generation.waiting import SYNC_ERRORS, CancelScope, consume_event
+from cellcascade.link.budget.buckets import BYTES_PER_S_PER_MBPS
 from cellcascade.link.identity.keyring import Keyring
 from cellcascade.link.rpc import Transport, UnreachableError
 from cellcascade.model.format.tensors import compute_spec_ref
@@ -236,7 +237,7 @@ class TowerGenerationSync:
         if number != self._prefetch_number:
             max_delay_s = min(self._context.fleet.release.trial_duration_s, MAX_PREFETCH_DELAY_S)
             self._prefetch_number, self._prefetch_time = number, now + self._context.random.uniform(0, max_delay_s)
-        return self._prefetch_time - now
+        return round(self._prefetch_time - now, 3)  # A shorter timer would expire at once.
 
     async def _download_generation(self, manifest: Manifest) -> None:
         self._download_number = manifest.number
@@ -245,8 +246,9 @@ class TowerGenerationSync:
             self._state.handle_download_finish(manifest.number)
             return
         parent = self._hubs.get_parent()
-        machine_ids = self._context.random.sample(parent.machine_ids, len(parent.machine_ids))
-        source = MachineSource(self._transport, machine_ids, parent.unreachable_ids)
+        machine_ids = parent.rank_machines(self._context.random.sample(parent.machine_ids, len(parent.machine_ids)))
+        rate_bytes_per_s = self._context.fleet.get_tower_budget_mbps(self._context.node_id) * BYTES_PER_S_PER_MBPS
+        source = MachineSource(self._transport, machine_ids, parent.unreachable_ids, rate_bytes_per_s)
 
         async def fetch_model() -> None:
             await self._find_held_models()
@@ -332,7 +334,8 @@ class TowerGenerationSync:
         except Exception as error:  # The errors of ONNX Runtime have no narrower common base.
             raise InputError(f"cannot load the tower model of generation {number}: {error}") from error
         if not self._state.is_recorded_at_hub(number):
-            await self._recorder.record_activation(number)
+            is_urgent = self._state.phase is Phase.SERVING and manifest.kind == "rollback"
+            await self._recorder.record_activation(number, is_urgent)
             if self._state.phase is not Phase.SERVING:
                 await self._recorder.make_records_current(number)
         if number > self._watermark_number:

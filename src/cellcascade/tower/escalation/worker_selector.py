@@ -127,8 +127,14 @@ class WorkerSelector:
         return [worker for worker in self.candidates if worker not in dead] or self.candidates
 
     def exclude_leaders(self, workers: list[HubWorker], row_count: int) -> list[HubWorker]:
-        """Return the `workers` that are at most two batches of `row_count` rows ahead in the rotation."""
+        """Return the `workers` that may get a batch of `row_count` rows, so that it can share a datagram with a copy.
+
+        They may be two batches ahead in the rotation, unless the hub is busy with rows and not with datagrams. Several
+        consecutive batches would then fill one worker's queue (journal/dense-misses.md).
+        """
         last = self.select_worker(workers)
+        if not (last.advice.accepts_backups or last.advice.send_interval_ms):
+            return [last]
         limit = last.position + 2 * last.compute_stride(row_count)
         return [worker for worker in workers if worker.position <= limit]
 

@@ -146,7 +146,7 @@ The limits are those of the first table. Half the load's time ran a model of 4 M
 | **Escalations on time** | 99.996% | | | **98.98%** | | By steal time: 99.7 to 99.9% under 1%, 99.1% to 3%, 96.2% above. 99.6% before the import, 98.2% after it |
 | A delta of 9 kB, sealed to acknowledged (71,388) | 0.07 | 0.32 | 2.2 | 38 | Waiting for the hub's control process: 18% computing, 7 to 18% in the run queue | More work: three hubs of 260 to 300 towers share three hosts |
 | The same with 150 kB (39,228) | 0.65 | 1.7 | 3.9 | 52 | The same | The same: a machine takes 16 uploads at a time |
-| **A fold, commit to final** (14) | 0.15 | **6.3** | **11** | **20** | **Waiting for the core,** whose loop ran 70 to 83% of the time | More work: 1.8 to 3.4 s with the small model and no fault. Four quorum writes timed out |
+| **A fold, commit to final** (14) | 0.15 | **5.6** | **11** | **20** | **Waiting for the core,** whose loop ran 70 to 83% of the time | More work: 1.8 to 3.4 s with the small model and no fault. Four quorum writes timed out |
 | Its release to 9,000 towers | 0.1 | 0.9 | 1.4 | 3.7 | Waiting for the end of a poll | The three crowded hubs |
 | A hub is lost: 125 towers use their standby | 0.06 | 0.66 | 1.1 | 1.5 | Waiting for unanswered rows, of which a tower now has two a second | Less work |
 | The leading site is lost: the other leads | The lease | | | 4.6 | Waiting for the lease | |

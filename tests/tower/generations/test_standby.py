@@ -1,6 +1,7 @@
 """Towers with a standby hub. The cluster fails any test in which a tower's generation decreases."""
 
 import asyncio
+import contextlib
 from collections import Counter
 
 import pytest
@@ -13,7 +14,7 @@ from cellcascade.generation.messages import POLL_HUB, HubPoll
 from tests.generation.second_hub import NEW_MACHINE_IDS as STANDBY_IDS
 from tests.generation.second_hub import add_second_hub, move_tower
 from tests.generation.sync_cluster import MACHINE_IDS as HOME_IDS
-from tests.generation.sync_cluster import TOWER_IDS, run_on_cluster
+from tests.generation.sync_cluster import TOWER_IDS, RateLimitedTransport, run_on_cluster
 
 THIRD_IDS = ("third-a", "third-b", "third-c")
 ALL_IDS = ("core", *HOME_IDS, *STANDBY_IDS, *THIRD_IDS, *TOWER_IDS)
@@ -305,3 +306,34 @@ async def test_standby_keeps_its_guests_generation_without_evicting_that_of_a_ho
     cluster.core.publish_learned()
     await asyncio.sleep(5)
     assert all(cluster.loaded[node_id] == {5, 6, 7, 8} for node_id in STANDBY_IDS)
+
+
+def test_cut_off_tower_polls_rarely_while_its_transport_knows_of_the_outage_and_at_once_after_it(monkeypatch):
+    async def check_polls(cluster):
+        node, outage_ended, peer_ids = cluster.nodes["tower-0"], asyncio.Event(), []
+        send_request = node.send_request
+
+        async def wait_during_outage(self, peer_id, timeout_s):
+            if self._node is not node or outage_ended.is_set():
+                return False
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(outage_ended.wait(), timeout_s)
+            return True
+
+        async def count_request(peer_id, *arguments):
+            peer_ids.append(peer_id)
+            return await send_request(peer_id, *arguments)
+
+        monkeypatch.setattr(RateLimitedTransport, "wait_during_outage", wait_during_outage)
+        isolate_nodes(cluster, ["tower-0"])
+        await asyncio.sleep(10)
+        node.send_request = count_request
+        await asyncio.sleep(60)
+        assert 0 < len(peer_ids) <= 6 * 60 / 5
+        cluster.heal_partitions()
+        peer_ids.clear()
+        outage_ended.set()
+        await asyncio.sleep(0.01)
+        assert set(peer_ids) == {*HOME_IDS, *STANDBY_IDS}
+
+    run_with_standby(check_polls)

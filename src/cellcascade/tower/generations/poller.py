@@ -26,6 +26,8 @@ from cellcascade.tower.generations.state import Phase, TowerGenerationState
 
 MAX_HOLD_S = 1.0
 FETCH_TIMEOUT_S = 5.0
+OUTAGE_POLL_INTERVAL_S = 5.0
+"""Applies to a hub whose outage the transport has detected. The end of the outage starts the next polls at once."""
 IDLE_POLL_FACTOR = 3
 """An idle standby is polled this many times less often than the parent."""
 
@@ -111,6 +113,9 @@ class HubPoller:
                 start_probe(machine_id)
                 if not hub.is_responsive() and probes.keys() >= set(hub.machine_ids):
                     await consume_event(woken, self._get_interval_s(hub) / len(hub.machine_ids))
+                    if await self._transport.wait_during_outage(machine_id, OUTAGE_POLL_INTERVAL_S):
+                        for other_id in hub.machine_ids:
+                            start_probe(other_id)
             elif hub.is_slow(machine_id) and self._state.phase is Phase.SERVING and self._needs_long_poll(hub):
                 start_extra_probe(machine_id)
             elif not self._needs_long_poll(hub):

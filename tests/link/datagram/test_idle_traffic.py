@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 
 from cellcascade.config.fleet import Role
+from cellcascade.lab.virtual.network import VirtualEpoll
 from cellcascade.link.datagram.access_credit import AccessCredit
 from cellcascade.link.datagram.call_scheduler import CallScheduler
 from cellcascade.link.datagram.session_manager import SessionManager
@@ -107,3 +108,13 @@ def test_wait_during_an_outage_ends_with_the_first_response():
         assert results == {"hub-1-a": False}
         fleet.run_until(20.9)
         assert results["hub-0-a"]
+
+
+def test_cut_off_tower_sends_its_standby_one_heartbeat_a_second_and_keeps_its_source_ports_for_10_s(monkeypatch):
+    with create_two_hubs(70, (2, 0), (1, 1), [describe_fault("partition", TOWER_ID, 1, 99)]) as fleet:
+        fleet.run_until(10)
+        heartbeats = count_calls(monkeypatch, fleet, SessionManager, "_send_heartbeat", get_hub_id)
+        sockets = count_calls(monkeypatch, fleet, VirtualEpoll, "register")
+        fleet.run_until(70)
+    assert 55 <= heartbeats["hub-1"] <= 60 < 170 <= heartbeats["hub-0"]
+    assert 6 <= sockets.total() <= 6 * 6

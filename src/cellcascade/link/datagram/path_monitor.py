@@ -11,7 +11,8 @@ from cellcascade.link.datagram.link_scheduler import LinkScheduler
 from cellcascade.link.datagram.tower_session import MachineState
 from cellcascade.node.context import NodeContext
 
-_SILENCE_TIMEOUT_S = 2.0
+_SILENCE_TIMEOUT_S, _OUTAGE_SILENCE_TIMEOUT_S = 2.0, 10.0
+"""The second applies once new source ports have not restored any path to the hub."""
 _MTU_PROBE_COUNT, _MTU_PROBE_PERIOD = 3, 30
 """A lowered MTU is probed at this many consecutive checks, and then once in each period of checks."""
 
@@ -32,9 +33,10 @@ class PathMonitor:
 
     def check_paths(self, now_s: float) -> None:
         """Call this once a second."""
+        timeout_s = _OUTAGE_SILENCE_TIMEOUT_S if self._scheduler.is_in_outage(now_s) else _SILENCE_TIMEOUT_S
         for machine in self._scheduler.machines.values():
             flows = machine.flows.values()
-            if any(flow.sent_s > flow.unanswered_since_s + _SILENCE_TIMEOUT_S for flow in flows):
+            if any(flow.sent_s > flow.unanswered_since_s + timeout_s for flow in flows):
                 self._change_source_port(machine)
                 for flow in flows:
                     flow.unanswered_since_s = math.inf

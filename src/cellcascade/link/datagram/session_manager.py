@@ -5,6 +5,7 @@ import math
 import time
 from collections.abc import Callable
 from functools import partial
+from operator import attrgetter
 
 from cellcascade.config.fleet import Fleet
 from cellcascade.link.budget.buckets import LinkBudget, TrafficClass
@@ -42,9 +43,10 @@ MAX_HANDSHAKE_BACKOFF_S = 8.0
 FURTHER_SESSION_DELAY_RANGE_S = 0.3, 0.9
 HANDSHAKE_BUDGET_WAIT_S, REPLACEMENT_BUDGET_WAIT_S = 0.05, 0.5
 """The second applies to a machine that has a session."""
-LINK_OUTAGE_HEARTBEAT_COUNT = 25
+LINK_OUTAGE_HEARTBEAT_COUNT = 5
 """While neither hub answers, this many further heartbeats precede the next attempt to replace a standby's session."""
 TIMER_RESOLUTION_S = 0.002
+_get_heartbeat_sent_s = attrgetter("heartbeat_sent_s")
 
 
 class SessionManager:
@@ -193,7 +195,8 @@ class SessionManager:
         """While a control call waits for budget, heartbeats get half of the control share, and take turns.
 
         They are the smallest exchanges, so they would otherwise take each byte before a poll has enough.
-        A silent hub gets a tenth while the other hub's calls wait.
+        A silent hub gets a tenth while the other hub's calls wait. While neither hub answers, the standby's
+        machines take turns.
         """
         scheduler = self._scheduler
         size_bytes = HEARTBEAT_REQUEST.size + self._heartbeat_response.size + 2 * scheduler.datagram_overhead_bytes
@@ -204,9 +207,11 @@ class SessionManager:
         machines = [machine for machine in scheduler.machines.values() if self._is_heartbeat_due(machine, now_s)]
         if must_yield or now_s < scheduler.control_blocked_s + HEARTBEAT_INTERVAL_S:
             machines = [machine for machine in machines if machine.session]
-            machines.sort(key=lambda machine: machine.heartbeat_sent_s)
+            machines.sort(key=_get_heartbeat_sent_s)
             del machines[int(self._heartbeat_allowance_bytes // size_bytes) :]
             self._heartbeat_allowance_bytes -= len(machines) * size_bytes
+        if self._home and self._home._scheduler.is_in_outage(now_s) and scheduler.is_in_outage(now_s):
+            machines = sorted(filter(MachineState.is_live, machines), key=_get_heartbeat_sent_s)[:1]
         for machine in machines:
             self._send_heartbeat(machine, now_s)
 

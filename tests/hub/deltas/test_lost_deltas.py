@@ -8,9 +8,9 @@ import msgspec
 import pytest
 
 from cellcascade.delta.records import Refusal, RefusalReason
-from cellcascade.delta.upload import RESUBMIT_DELTA, UPLOAD_DELTA
+from cellcascade.delta.upload import LIST_INCARNATIONS, RESUBMIT_DELTA, UPLOAD_DELTA
 from cellcascade.hub.deltas.screening import HubScreening
-from cellcascade.link.rpc import CallError, RetryLaterError
+from cellcascade.link.rpc import CallError, Empty, RetryLaterError
 from cellcascade.link.upload import UploadChunk
 from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, run_on_cluster
 
@@ -111,7 +111,9 @@ async def test_rebuilt_hub_repeats_a_refusal_that_the_core_knows(cluster):
 async def test_rebuilt_hub_contradicts_no_refusal_of_an_outlier(cluster, has_core):
     await asyncio.sleep(PERIOD_S)
     set_uplink(cluster, has_core)
+    incarnations = (await cluster.nodes["t0"].call_method("a", LIST_INCARNATIONS, Empty())).incarnations
     chunk, results = build_chunk(10), []
+    chunk = UploadChunk(msgspec.structs.replace(chunk.header, incarnations=incarnations), 0, chunk.data)
     with mock.patch.object(HubScreening, "screen_delta", return_value="its labels"), contextlib.suppress(CallError):
         results.append((await cluster.send_chunk("a", chunk)).result)
     erase_machines(cluster, MACHINE_IDS)

@@ -38,8 +38,11 @@ MAX_STEP_ROWS = 128
 """After work that costs as much as this many computed rows, a connection yields to the event loop."""
 _READ_BYTES, _MAX_READ_COUNT = 64 << 10, 4
 _ACCEPT_RETRY_S = 0.1
-_MAX_POLL_CREDIT = 16
-"""A read with several frames earns a connection credit for polls, and any other read spends some."""
+_MIN_POLL_CREDIT, _MAX_POLL_CREDIT = -12, 16
+"""A read with several frames earns a connection credit, and any other read spends some. Polls need a positive credit.
+
+It restarts from the minimum, because the polls after a single coincidence would mostly be empty.
+"""
 _RELEASE_INTERVAL_S = 0.001
 _DECISIONS, _CLIENT_SCHEMA = FrameKind.DECISIONS.value, FrameKind.CLIENT_SCHEMA.value
 
@@ -58,7 +61,7 @@ class ClientConnection:
         """False after the end of the client's stream, a protocol error or `close`."""
         self.is_writable = True
         """False once responses can no longer reach the client."""
-        self.poll_credit = 0
+        self.poll_credit = _MIN_POLL_CREDIT
         self.last_active_ns = get_time_ns()
         self.earliest_arrival_ns = self._empty_ns = arrival_clock.get_accept_bound_ns()
         """The bytes of the last read arrived after this time, and those of the next after `_empty_ns`."""
@@ -100,11 +103,12 @@ class ClientConnection:
             if len(data) < _READ_BYTES:
                 break
         if len(data) == _READ_BYTES or self._decoder.partial_frame:
-            self.poll_credit = 0  # More bytes follow, and later requests wait behind them.
+            self.poll_credit = _MIN_POLL_CREDIT  # More bytes follow, and later requests wait behind them.
         elif frame_count > 1:
             self.poll_credit = min(self.poll_credit + 4 * (frame_count - 1), _MAX_POLL_CREDIT)
-        elif self.poll_credit:
-            self.poll_credit = max(self.poll_credit + frame_count - 2, 0)
+        elif self.poll_credit > _MIN_POLL_CREDIT:
+            credit = self.poll_credit + frame_count - 2
+            self.poll_credit = _MIN_POLL_CREDIT if credit <= 0 < self.poll_credit else max(credit, _MIN_POLL_CREDIT)
 
     def write_decisions(self, width: int, records: bytes) -> None:
         if 0 < len(records) <= MAX_PAYLOAD_BYTES:
@@ -373,9 +377,9 @@ class ClientListener:
             return
         if is_busy := bool(connection.backlog or connection.needs_read):
             asyncio.get_running_loop().call_soon(self._handle_readable, connection)
-        elif connection.poll_credit and not connection.is_suspended:
+        elif connection.poll_credit > 0 and not connection.is_suspended:
             self._steps.polls.append(partial(self._poll_connection, connection))
-        needs_reader = not (is_busy or connection.poll_credit or connection.is_suspended)
+        needs_reader = not (is_busy or connection.poll_credit > 0 or connection.is_suspended)
         if needs_reader and not connection.has_reader:
             asyncio.get_running_loop().add_reader(connection.socket.fileno(), self._handle_readable, connection)
         elif connection.has_reader and not needs_reader:

@@ -254,7 +254,7 @@ async def test_escalations_expire_after_the_polling_of_their_connection_stops(to
     await tower.activate_generation(1, threshold=2)
     tower.held_responses = asyncio.Queue()
     reader, writer = await asyncio.open_unix_connection(tower.socket_path)
-    writer.write(2 * encode_requests(FEATURES[:1]))
+    writer.write(5 * encode_requests(FEATURES[:1]))
     await tower.held_responses.get()
     assert tower.service._steps.polls
     writer.write(encode_requests(FEATURES[:1]))
@@ -266,7 +266,7 @@ async def test_escalations_expire_after_the_polling_of_their_connection_stops(to
         frames = FrameDecoder().decode_frames(await reader.read(1 << 16))
     writer.close()
     reasons = np.concatenate([decode_decisions(frame)["reason"] for frame in frames])
-    assert reasons.tolist() == [FallbackReason.TIMEOUT] * 3
+    assert reasons.tolist() == [FallbackReason.TIMEOUT] * 6
 
 
 async def test_response_in_the_socket_is_read_before_its_hedge_timer(tower, client):

@@ -54,7 +54,9 @@ class TowerSession:
         request_cipher, response_cipher = self._ciphers[channel]
         self._counter += 1
         deadline_ms = math.floor((deadline_s + self._get_raw_offset_s() - self._epoch_s) * 1000)
-        header = HEADER.pack(self.session_id, self._counter, min(max(0, deadline_ms), MAX_DEADLINE_MS))
+        if not 0 <= deadline_ms <= MAX_DEADLINE_MS:
+            deadline_ms = 0 if deadline_ms < 0 else MAX_DEADLINE_MS
+        header = HEADER.pack(self.session_id, self._counter, deadline_ms)
         return header + request_cipher.encrypt(header, payload, None), response_cipher
 
     def synchronize_clock(self, hub_elapsed_s: float, sent_s: float, now_s: float) -> None:

@@ -53,9 +53,9 @@ class TowerSockets:
     def receive_datagrams(self) -> list[Arrival]:
         """Return the datagrams of all sockets in order of arrival, without blocking."""
         arrivals: list[Arrival] = []
-        for _ in range(RECEIVE_BATCH_SIZE if self._by_descriptor else 0):
-            if not (events := self._epoll.poll(0, 8)):
-                break
+        remaining_poll_count = RECEIVE_BATCH_SIZE if self._by_descriptor else 0
+        while remaining_poll_count and (events := self._epoll.poll(0, 8)):
+            remaining_poll_count -= 1
             for descriptor, _ in events:
                 arrivals += receive_datagrams(self._by_descriptor[descriptor], 1)
         if len(arrivals) > 1:

@@ -97,7 +97,9 @@ class ClientConnection:
         """
         frame_count = 0
         for _ in range(_MAX_READ_COUNT):
-            for run in self._decoder.decode_runs(data := self._read_bytes()):
+            if not (data := self._read_bytes()):
+                break
+            for run in self._decoder.decode_runs(data):
                 frame_count += len(run[2]) if run[0] != _CLIENT_SCHEMA else 0
                 yield run
             if len(data) < _READ_BYTES:

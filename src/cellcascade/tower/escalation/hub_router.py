@@ -40,7 +40,7 @@ class HubRouter:
         """The caller appends new rows to this escalator's, and follows its schedule."""
         self._standby: Escalator | None = None
         self._active_standby: Escalator | None = None
-        """`_standby`, if the last step has run it. Only a step can pass rows to it."""
+        """`_standby`, if the last step has run it. It gets no rows otherwise."""
         if scheduler.sibling:
             self._standby = Escalator(context, scheduler.sibling, account, on_response, home=self._home)
             self._home.delivery.offer_rows, self._home.offer_due_rows = self._take_overflow, self._take_excess
@@ -86,7 +86,7 @@ class HubRouter:
 
     def _get_standby(self) -> Escalator | None:
         """Return the standby's escalator while the tower has a standby, or has not finished with a former one."""
-        if (standby := self._standby) is None:
+        if (standby := self._standby) is None or not (standby.scheduler.machines or self._active_standby):
             return None
         has_workers = standby.scheduler.machines or standby.selector.candidates
         return standby if has_workers or standby.is_primary or standby.has_pending_rows() else None
@@ -145,7 +145,7 @@ class HubRouter:
 
     def _take_overflow(self, rows: list[UncertainRow], now_s: float) -> list[UncertainRow]:
         """Queue those of `rows` that the standby may still answer in time, and return the others."""
-        standby = self._standby
+        standby = self._active_standby
         if standby is None or not standby.can_answer(now_s):
             return rows
         arrival_s = now_s + standby.latency_s

@@ -2,6 +2,8 @@
 
 import dataclasses
 import importlib.util
+import math
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -24,6 +26,7 @@ from cellcascade.model.serving.mlp import MlpRuntime, list_layers
 from cellcascade.model.spec import Floats, Model
 
 _EVALUATION_BATCH_ROWS = 1024
+_MIN_THREAD_ROWS = 64
 _LITERT_FILE_NAME = "litert"
 _MIN_QUANTIZED_WEIGHT_COUNT = 1 << 19
 
@@ -113,7 +116,16 @@ def compute_all_logits(model: Model, rows: Floats, for_hub: bool = False) -> Flo
     """Evaluate `model` once on any number of `rows`, in bounded memory."""
     runtime = load_runtime(model, for_hub)
     logits = np.empty((len(rows), model.spec.logit_count), np.float32)
-    for start in range(0, len(rows), _EVALUATION_BATCH_ROWS):
-        batch = slice(start, start + _EVALUATION_BATCH_ROWS)
-        logits[batch] = runtime.compute_logits(rows[batch])
+    process, batch_row_count, error_handling = batch_process.current, _EVALUATION_BATCH_ROWS, np.geterr()
+    run_batches: Callable[..., Iterator[None]] = map
+    is_large = model.spec.parameter_count >= batch_process.MIN_SHARED_WEIGHT_COUNT
+    if process and is_large and isinstance(runtime, MlpRuntime):  # The other runtimes have threads of their own.
+        share = math.ceil(len(rows) / process.thread_count)
+        run_batches, batch_row_count = process.executor.map, min(max(share, _MIN_THREAD_ROWS), batch_row_count // 2)
+
+    def compute_batch(start: int) -> None:
+        with np.errstate(**error_handling):  # A thread does not inherit it.
+            logits[start : start + batch_row_count] = runtime.compute_logits(rows[start : start + batch_row_count])
+
+    list(run_batches(compute_batch, range(0, len(rows), batch_row_count)))
     return logits

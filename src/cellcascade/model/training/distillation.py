@@ -75,14 +75,14 @@ def _has_current_fallback(pair: ModelPair, head: Head, gate: Gate) -> bool:
 def _replace_fallback(pair: ModelPair, head: Head, gate: Gate, features: Floats) -> Gate:
     if len(features) < MIN_DISTILLATION_ROWS:
         return replace(gate, fallback=b"")
-    if _has_varying_mask(pair, head, features):
+    gaps = _compute_gaps(pair, head, features)
+    if _has_varying_mask(pair, head, *_select_answered_rows(features, gaps)):
         return replace(gate, fallback=b"", has_masked_classes=True)
-    return replace(gate, fallback=_distill_head(pair, head, gate, features))
+    return replace(gate, fallback=_distill_head(pair, head, gate, features, gaps))
 
 
-def _has_varying_mask(pair: ModelPair, head: Head, features: Floats) -> bool:
+def _has_varying_mask(pair: ModelPair, head: Head, features: Floats, gaps: Floats) -> bool:
     """A gap that grows with an outlying value, such as a sentinel in a dense layer, is no mask."""
-    features, gaps = _select_answered_rows(pair, head, features)
     is_masked = gaps >= MIN_MASKED_LOGIT_GAP
     if (is_masked == is_masked[:1]).all():
         return False
@@ -100,16 +100,19 @@ def _compute_gaps(pair: ModelPair, head: Head, features: Floats) -> Floats:
     return np.asarray(logits.max(axis=1, keepdims=True) - logits)
 
 
-def _select_answered_rows(pair: ModelPair, head: Head, features: Floats) -> tuple[Floats, Floats]:
+def _select_answered_rows(features: Floats, gaps: Floats) -> tuple[Floats, Floats]:
     """Return the rows that the tower model answers, and their gaps."""
-    is_answered = ~np.isnan(gaps := _compute_gaps(pair, head, features)).any(axis=1)
+    is_answered = ~np.isnan(gaps).any(axis=1)
     return features[is_answered], gaps[is_answered]
 
 
-def _distill_head(pair: ModelPair, head: Head, gate: Gate, features: Floats) -> bytes:
+def _distill_head(pair: ModelPair, head: Head, gate: Gate, features: Floats, gaps: Floats) -> bytes:
     """Return an encoded FallbackHead, or no bytes if it would choose an action that the tower model excludes."""
     is_integer = pair.schema.is_integer_column
-    features, gaps = _select_answered_rows(pair, head, _add_mixed_rows(features, is_integer))
+    features = _add_mixed_rows(features, is_integer)
+    known_gaps = gaps if len(gaps) <= len(features) else gaps[:0]  # A sample of the rows has another order.
+    gaps = np.concatenate([known_gaps, _compute_gaps(pair, head, features[len(known_gaps) :])])
+    features, gaps = _select_answered_rows(features, gaps)
     if len(features) < MIN_DISTILLATION_ROWS:
         return b""
     targets = np.exp(-gaps / np.float32(gate.tower_temperature))

@@ -15,7 +15,7 @@ from hypothesis import strategies as st
 from cellcascade.config.learning import MAX_CLIP_NORM, LearningSettings
 from cellcascade.delta.codec import BLOCK_SIZE, count_blocks, encode_coefficients, encode_update, iterate_chunks
 from cellcascade.delta.content import build_delta_content
-from cellcascade.delta.fixed_point import FixedPointSum
+from cellcascade.delta.fixed_point import FixedPointSum, parse_sum
 from cellcascade.delta.fold import fold_sum, recompute_tower_patch
 from cellcascade.delta.merge import BatchBuilder, BatchSum, SampleSet, compute_weight
 from cellcascade.delta.records import Delta, DeltaContent, Receipt
@@ -70,7 +70,7 @@ def test_sum_with_mixed_value_sizes_is_added_exactly():
     (entry,) = build_batch([(0, create_content(0))]).entries
     hub_sum, core_sum = FixedPointSum(len(scales)), FixedPointSum(len(scales))
     hub_sum.add_update(update, entry)
-    core_sum.add_encoded_sum(data := hub_sum.encode_sum(), [entry])
+    core_sum.add_parsed_sum(parse_sum(data := hub_sum.encode_sum(), core_sum.parameter_count, [entry]))
     assert len(data) == 7 + (4 + 4 + 1 + 1 + 2 + 4 + 4) * chunk_size - 4 * 7 * BLOCK_SIZE
     assert core_sum.encode_sum() == data
 

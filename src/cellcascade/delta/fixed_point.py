@@ -9,6 +9,7 @@ import math
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,6 +45,25 @@ def compute_block_units(update: SignUpdate, entry: ReceiptEntry) -> NDArray[np.i
     return np.rint(magnitudes * scale).astype(np.int64) * entry.weight
 
 
+class ParsedSum(NamedTuple):
+    """A validated view of an encoded sum."""
+
+    segments: list[NDArray[np.signedinteger]]
+    magnitude: int
+    entries: Sequence[ReceiptEntry]
+
+
+def parse_sum(data: bytes, parameter_count: int, entries: Sequence[ReceiptEntry]) -> ParsedSum:
+    """Validate `data` as the sum of the updates of `entries`, or raise InputError. This reads all of `data`."""
+    for entry in entries:
+        _check_entry(entry)
+    bound = sum(_compute_bound(entry.weight, entry.clip_norm) for entry in entries)
+    segments = _list_segments(data, parameter_count)
+    if (magnitude := max(map(_compute_magnitude, segments), default=0)) > bound:
+        raise InputError(f"a value of the sum has magnitude {magnitude}; its entries allow at most {bound}")
+    return ParsedSum(segments, magnitude, entries)
+
+
 class FixedPointSum:
     """A method that raises InputError leaves the sum unchanged."""
 
@@ -66,19 +86,13 @@ class FixedPointSum:
         for blocks in iterate_chunks(len(target)):
             target[blocks] += unpack_signs(update.packed_signs[blocks]) * units[blocks, None]
 
-    def add_encoded_sum(self, data: bytes, entries: Sequence[ReceiptEntry]) -> None:
-        """Add the result of another instance's `encode_sum`, which holds the updates of `entries`."""
-        for entry in entries:
-            _check_entry(entry)
-        bound = sum(_compute_bound(entry.weight, entry.clip_norm) for entry in entries)
-        segments = self._parse_sum(data)
-        starts = itertools.accumulate((values.size for values in segments), initial=0)
+    def add_parsed_sum(self, parsed: ParsedSum) -> None:
+        """Add the result of another instance's `encode_sum`."""
+        starts = list(itertools.accumulate((values.size for values in parsed.segments), initial=0))
+        assert starts[-1] == self._total.size, f"the sum has {starts[-1]} values; expected {self._total.size}"
+        target = self._reserve_range(parsed.entries, parsed.magnitude)
         with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-            magnitude = max(executor.map(_compute_magnitude, segments), default=0)
-            if magnitude > bound:
-                raise InputError(f"a value of the sum has magnitude {magnitude}; its entries allow at most {bound}")
-            target = self._reserve_range(entries, magnitude)
-            list(executor.map(partial(_add_segment, target), starts, segments))
+            list(executor.map(partial(_add_segment, target), starts, parsed.segments))
 
     def encode_sum(self) -> bytes:
         parts = []
@@ -97,29 +111,6 @@ class FixedPointSum:
         for blocks in iterate_chunks(len(self._total)):
             yield self._total[blocks] if self._overflow is None else self._total[blocks] + self._overflow[blocks]
 
-    def _parse_sum(self, data: bytes) -> list[NDArray[np.signedinteger]]:
-        """Return views of the values in `data`, with one row per chunk.
-
-        Consecutive chunks of equal shape share a view, because each NumPy call waits for the interpreter lock again.
-        """
-        shapes, offset = [], 0
-        for blocks in iterate_chunks(len(self._total)):
-            value_count = self._total[blocks].size
-            item_bytes = data[offset] if offset < len(data) else 0
-            if item_bytes not in (1, 2, 4, 8) or offset + 1 + item_bytes * value_count > len(data):
-                raise InputError(f"the sum of {self.parameter_count} parameters has an invalid chunk at byte {offset}")
-            shapes.append((item_bytes, value_count))
-            offset += 1 + item_bytes * value_count
-        if offset != len(data):
-            raise InputError(f"the sum of {self.parameter_count} parameters has {len(data)} bytes; expected {offset}")
-        segments, offset = [], 0
-        for (item_bytes, value_count), group in itertools.groupby(shapes):
-            chunk_type = np.dtype([("item_bytes", "u1"), ("values", f"<i{item_bytes}", value_count)])
-            chunks = np.frombuffer(data, chunk_type, len(list(group)), offset)
-            segments += np.array_split(chunks["values"], math.ceil(len(chunks) / _SEGMENT_CHUNK_COUNT))
-            offset += chunks.nbytes
-        return segments
-
     def _reserve_range(self, entries: Sequence[ReceiptEntry], magnitude: int) -> NDArray[np.signedinteger]:
         """Account for `entries`, which add at most `magnitude` to a value, and return the array to add them to."""
         if self._update_count + len(entries) > MAX_UPDATE_COUNT:
@@ -135,6 +126,30 @@ class FixedPointSum:
             self._total[:], self._magnitude_bound = 0, 0
         self._magnitude_bound += magnitude
         return self._total
+
+
+def _list_segments(data: bytes, parameter_count: int) -> list[NDArray[np.signedinteger]]:
+    """Return views of the values in `data`, with one row per chunk.
+
+    Consecutive chunks of equal shape share a view, because each NumPy call waits for the interpreter lock again.
+    """
+    shapes, offset, block_count = [], 0, count_blocks(parameter_count)
+    for blocks in iterate_chunks(block_count):
+        value_count = BLOCK_SIZE * (min(blocks.stop, block_count) - blocks.start)
+        item_bytes = data[offset] if offset < len(data) else 0
+        if item_bytes not in (1, 2, 4, 8) or offset + 1 + item_bytes * value_count > len(data):
+            raise InputError(f"the sum of {parameter_count} parameters has an invalid chunk at byte {offset}")
+        shapes.append((item_bytes, value_count))
+        offset += 1 + item_bytes * value_count
+    if offset != len(data):
+        raise InputError(f"the sum of {parameter_count} parameters has {len(data)} bytes; expected {offset}")
+    segments, offset = [], 0
+    for (item_bytes, value_count), group in itertools.groupby(shapes):
+        chunk_type = np.dtype([("item_bytes", "u1"), ("values", f"<i{item_bytes}", value_count)])
+        chunks = np.frombuffer(data, chunk_type, len(list(group)), offset)
+        segments += np.array_split(chunks["values"], math.ceil(len(chunks) / _SEGMENT_CHUNK_COUNT))
+        offset += chunks.nbytes
+    return segments
 
 
 def _add_segment(total: NDArray[np.signedinteger], start: int, values: NDArray[np.signedinteger]) -> None:

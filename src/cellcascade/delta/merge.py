@@ -6,7 +6,7 @@ import msgspec
 
 from cellcascade.config.learning import LearningSettings
 from cellcascade.delta.codec import read_parameter_count
-from cellcascade.delta.fixed_point import MAX_WEIGHT, FixedPointSum
+from cellcascade.delta.fixed_point import MAX_WEIGHT, FixedPointSum, ParsedSum, parse_sum
 from cellcascade.delta.records import Batch, Delta, ReceiptEntry
 from cellcascade.errors import DECODE_ERRORS, InputError
 from cellcascade.model.spec import ModelSpec
@@ -79,19 +79,24 @@ class BatchSum:
         self.entries: list[ReceiptEntry] = []
         self.sample_set = SampleSet(_MAX_ROUND_SAMPLE_BYTES)
 
-    def add_batch(self, batch: Batch) -> None:
-        """Add `batch`, or raise InputError and change nothing."""
+    def add_batch(self, batch: Batch, total: ParsedSum | None = None) -> None:
+        """Add `batch`, or raise InputError and change nothing. `total` is the result of `parse_total`, if known."""
         if batch.lineage != self.lineage:
             raise InputError(f"the batch has lineage {batch.lineage}; expected {self.lineage}")
         try:
             samples = msgspec.msgpack.decode(batch.sample, type=list[bytes])
         except DECODE_ERRORS as error:
             raise InputError(f"invalid batch sample: {error}") from error
-        if batch.entries or batch.total:
-            self.total.add_encoded_sum(batch.total, batch.entries)
+        if total := total or parse_total(batch, self.total.parameter_count):
+            self.total.add_parsed_sum(total)
         self.entries += batch.entries
         for sample in samples:
             self.sample_set.add_sample(sample)
+
+
+def parse_total(batch: Batch, parameter_count: int) -> ParsedSum | None:
+    """Validate the sum of `batch`, or return None if the batch is empty."""
+    return parse_sum(batch.total, parameter_count, batch.entries) if batch.entries or batch.total else None
 
 
 def compute_weight(row_count: int, staleness: int, settings: LearningSettings) -> int:

@@ -14,7 +14,7 @@ from cellcascade.core.folding.refused_batches import RefusedBatches
 from cellcascade.core.store.leadership import Leadership
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
-from cellcascade.delta.merge import BatchSum
+from cellcascade.delta.merge import BatchSum, parse_total
 from cellcascade.delta.messages import OFFER_BATCH, SUBMIT_BATCH, BatchHeader, BatchOffer, Overlap
 from cellcascade.delta.records import Batch, DeltaId, ReceiptEntry
 from cellcascade.errors import InputError
@@ -249,6 +249,7 @@ class BatchIntake:
     async def _add_batch(self, batch: Batch, horizon: int) -> Overlap:
         await self._fence_other_site()
         spec = await self._read_tower_spec(batch.lineage)
+        total = await asyncio.to_thread(parse_total, batch, spec.parameter_count)  # Only the addition needs the lock.
         async with self._change_rounds():
             snapshot = self._replica.snapshot
             if any(horizon < snapshot.ledger.get_horizon(entry.hub_id) for entry in batch.entries):
@@ -263,7 +264,7 @@ class BatchIntake:
             if self.is_round_full(batch.lineage):
                 raise RetryLaterError(f"the round is full: it holds {len(round_.entries)} deltas")
             try:
-                await asyncio.to_thread(round_.batch_sum.add_batch, batch)
+                await asyncio.to_thread(round_.batch_sum.add_batch, batch, total)
             except asyncio.CancelledError:
                 self._open_rounds.pop(batch.lineage, None)  # The thread still modifies the sum.
                 raise

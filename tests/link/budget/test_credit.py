@@ -1,3 +1,5 @@
+import cProfile
+import pstats
 from random import Random
 
 import pytest
@@ -96,3 +98,13 @@ def test_periodic_sync_does_not_keep_credit_from_rising_escalations(seed):
             credit = allocator.grant_credit(tower_id, Demand(*rates, (now_s + sync_phase_s) % 3 < 0.8), now_s)
             if tower_id == "t0" and second >= 25:
                 assert guaranteed_rate + 3 * credit == pytest.approx(link_rate, rel=0.01)
+
+
+def test_a_grant_between_allocations_makes_no_call_for_each_tower():
+    allocator, demand = CreditAllocator(create_plan(300, 300), 3, 0), Demand(30_000, 40_000, False)
+    for now_s in (4, 5):
+        for tower_id in allocator.plan.link_rates:
+            allocator.grant_credit(tower_id, demand, now_s)
+    with cProfile.Profile() as profile:
+        assert allocator.grant_credit("t0", demand, 5.1) > 0
+    assert pstats.Stats(profile).total_calls < 100

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -54,7 +55,7 @@ def allocate_rates(
     guaranteed = np.array([plan.guaranteed_rates.get(tower_id, GUEST_RATE_BYTES_PER_S) for tower_id in demands], float)
     limits = np.array([plan.link_rates[tower_id] for tower_id in demands])
     is_guest = np.array(list(map(plan.is_guest, demands)))
-    mean, peak, is_syncing = np.array(list(demands.values()), dtype=np.float64).T
+    mean, peak, is_syncing = np.fromiter(chain(*demands.values()), np.float64).reshape(-1, 3).T
     total = guaranteed.sum() + plan.pool_rate
 
     def raise_rates(
@@ -69,7 +70,8 @@ def allocate_rates(
 
     control_rates = np.where(is_guest & (peak > 0), GUEST_CONTROL_BYTES_PER_S, 0)
     escalation_rates = np.clip(peak * ESCALATION_HEADROOM / ESCALATION_SHARE + control_rates, guaranteed, limits)
-    entitled_rates = np.array([plan.entitlements.get(tower_id, Entitlement()).rate for tower_id in demands])
+    no_entitlement = Entitlement()
+    entitled_rates = np.array([plan.entitlements.get(tower_id, no_entitlement).rate for tower_id in demands])
     spare_rates = (1 - _SUFFICIENT_SHARE) * entitled_rates  # Near its limit, a tower keeps them.
     shifted_rates = np.maximum(_HEADROOM_STEPS[1] * peak / ESCALATION_SHARE, escalation_rates - spare_rates)
     rates = guaranteed  # Guests get their headroom in steps, so that a busy one has about as much as a quiet one.
@@ -111,7 +113,7 @@ def _equalize_rates(lower: Rates, upper: Rates, offsets: Rates | float, weights:
     low_level, high_level = 0.0, float(((upper - offsets) / weights).max())
     for _ in range(24):
         level = (low_level + high_level) / 2
-        if np.clip(level * weights + offsets, lower, upper).sum() <= total:
+        if np.minimum(np.maximum(level * weights + offsets, lower), upper).sum() <= total:  # Twice as fast as clip.
             low_level = level
         else:
             high_level = level
@@ -130,6 +132,8 @@ class CreditAllocator:
         self._leases: dict[str, list[tuple[float, int]]] = {}
         self._committed_rates: dict[str, int] = {}
         self._allocation = Allocation({}, {})
+        self._deficit_rates = [0.0, 0.0]
+        """The sums of `_get_deficit` over the home towers and over the guests."""
         self._guest_scale = self._home_scale = 1.0
         """The share of its allocation that each group can hold beside the unexpired leases of the other."""
         self._allocated_s = -math.inf
@@ -186,7 +190,9 @@ class CreditAllocator:
         if len(leases) >= MAX_LEASES_PER_TOWER:
             return 0
         leases.append((now_s + lease_s, rate))
+        previous_deficit = self._get_deficit(tower_id)
         self._committed_rates[tower_id] = max(committed_rate, rate)
+        self._deficit_rates[self.plan.is_guest(tower_id)] -= previous_deficit - self._get_deficit(tower_id)
         return rate
 
     def _is_failing_over(self, tower_id: str, demand: Demand) -> bool:
@@ -196,11 +202,13 @@ class CreditAllocator:
 
     def _compute_escalation_deficit(self, excluded_id: str, includes_guests: bool = True) -> float:
         """Return the rate that towers other than `excluded_id` need for escalations and do not hold yet."""
-        return sum(
-            max(0.0, rate / self._machine_count - self._committed_rates.get(tower_id, 0))
-            for tower_id, rate in self._allocation.escalation_rates.items()
-            if tower_id != excluded_id and (includes_guests or not self.plan.is_guest(tower_id))
-        )
+        home_rate, guest_rate = self._deficit_rates
+        is_counted = includes_guests or not self.plan.is_guest(excluded_id)
+        return max(home_rate + includes_guests * guest_rate - is_counted * self._get_deficit(excluded_id), 0.0)
+
+    def _get_deficit(self, tower_id: str) -> float:
+        rate = self._allocation.escalation_rates.get(tower_id, 0.0) / self._machine_count
+        return max(0.0, rate - self._committed_rates.get(tower_id, 0))
 
     def _update_allocation(self, now_s: float) -> None:
         for leases in self._leases.values():
@@ -215,6 +223,8 @@ class CreditAllocator:
         demands = {tower_id: entry[1] for tower_id, entry in self._demands.items()}
         self._allocation = allocate_rates(self.plan, demands, self.downloads)
         self._allocated_s, pool_rate = now_s, self.plan.pool_rate
+        deficits = {tower_id: self._get_deficit(tower_id) for tower_id in self._allocation.escalation_rates}
+        self._deficit_rates = list(self._sum_groups(deficits))
         home_held, guest_held = (self._machine_count * rate for rate in self._sum_groups(self._committed_rates))
         home_target = self._sum_groups(self._allocation.escalation_rates)[0]
         guest_target = self._sum_groups(self._allocation.total_rates)[1]

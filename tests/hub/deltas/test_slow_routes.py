@@ -4,7 +4,9 @@ import asyncio
 
 from cellcascade.config.fleet import CoreNode
 from cellcascade.core.relay import add_relay_handlers
-from cellcascade.hub.deltas.peer_messages import REPLICATE_DELTA
+from cellcascade.delta.upload import LIST_INCARNATIONS
+from cellcascade.hub.deltas.peer_messages import READ_STATE, REPLICATE_DELTA
+from cellcascade.link.rpc import Empty
 from cellcascade.link.upload import UploadChunk
 from tests.hub.deltas.delta_cluster import MACHINE_IDS, PERIOD_S, build_chunk, run_on_cluster
 
@@ -46,3 +48,10 @@ async def test_an_acknowledgement_does_not_wait_for_a_slow_third_machine(cluster
         assert {"a", "b"} <= set(cluster.list_holders(chunk))
     await asyncio.sleep(3)
     assert [cluster.list_holders(chunk) for chunk in chunks] == 3 * [list(MACHINE_IDS)]
+
+
+@run_on_cluster
+async def test_a_recovered_hub_lists_its_incarnations_without_waiting_for_a_peer(cluster):
+    cluster.nodes["c"].router.add_guard(READ_STATE, lambda: asyncio.sleep(1.5))
+    response = await cluster.nodes["t0"].call_method("a", LIST_INCARNATIONS, Empty(), timeout_s=0.2)
+    assert len(set(response.incarnations)) == 3

@@ -115,8 +115,15 @@ class DeltaReplica:
         return sum(lineages.keys() >= set(numbers) for lineages in stored) >= 2
 
     async def list_incarnations(self) -> Incarnations:
-        """Return the incarnations of this machine and of its live peers."""
-        return self._incarnation, *(state.incarnation for state in (await self._read_live_peers({})).values())
+        """Return the incarnations of this machine and of its live peers.
+
+        Repair has read them if both are recovered. A process that may have lost votes first resets `PeerStatus.state`.
+        """
+        peers = self.get_peers().values()
+        states = [peer.state for peer in peers if peer.is_live and peer.state and peer.state.votable_ids is None]
+        if len(states) < len(peers):
+            states = list((await self._read_live_peers({})).values())
+        return self._incarnation, *(state.incarnation for state in states)
 
     def has_seen_all_offers(self, header: DeltaHeader) -> bool:
         """Return whether this process started before the tower first offered the delta."""

@@ -4,6 +4,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from cellcascade.core import registry_service
+from cellcascade.core.store.replica import ConflictError, Replica
 from cellcascade.generation.messages import Activation
 from cellcascade.generation.registry_messages import READ_REGISTRY, REGISTER_ACTIVATIONS, Placement, Registration
 from tests.core.virtual_core import run_on_core
@@ -68,3 +69,20 @@ async def test_repeated_read_is_compared_again_only_after_a_change_of_the_regist
     core.network.fleet = replace(core.network.fleet, towers=(*others, replace(last, rehome_count=1)))
     core.nodes[await core.get_leader_id()].reload_fleet()
     assert await list_differences() == ["t0", "t2"]
+
+
+@run_on_core(hub_ids=("hub", "other"))
+async def test_a_registration_is_repeated_after_a_conflicting_commit(core, monkeypatch):
+    commit_state, conflicts = Replica.commit_state, [ConflictError("another commit")]
+
+    async def conflict_once(replica, base, state):
+        if conflicts and state.tower_registry != base.state.tower_registry:
+            raise conflicts.pop()
+        await commit_state(replica, base, state)
+
+    await call_leader(core, "m0", READ_REGISTRY, PLACEMENTS)
+    monkeypatch.setattr(Replica, "commit_state", conflict_once)
+    request = Registration({"t0": Activation(1, 0, "other")}, frozenset(["t0"]))
+
+    assert not (await call_leader(core, "m3", REGISTER_ACTIVATIONS, request)).refused_ids
+    assert not conflicts and core.get_snapshot().state.tower_registry.guest_generations == {"hub": 1}

@@ -1,6 +1,7 @@
 """Serves the TowerRegistry to hubs (docs/generations.md). Only the leading site answers, after any recovery."""
 
 import asyncio
+import contextlib
 from typing import NamedTuple
 
 import msgspec
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from cellcascade.config.fleet import Fleet
 from cellcascade.core.policy.tower_registry import TowerRegistry
 from cellcascade.core.store.leadership import Leadership
-from cellcascade.core.store.replica import Replica
+from cellcascade.core.store.replica import ConflictError, Replica
 from cellcascade.core.store.snapshot import Snapshot
 from cellcascade.errors import DECODE_ERRORS
 from cellcascade.generation.registry_messages import (
@@ -23,6 +24,7 @@ from cellcascade.generation.registry_messages import (
 from cellcascade.link.rpc import Method, Peer, RejectedError, Router
 from cellcascade.node.context import NodeContext
 
+MAX_ATTEMPT_COUNT = 3
 MAX_LISTED_MOVE_COUNT = 256
 """Each commit carries the registry. Beyond this size, it takes only the moves that the core's settings lack."""
 _READ_ENCODED_REGISTRY = Method(READ_REGISTRY.name, msgspec.Raw, RegistryStatus, READ_REGISTRY.caller_roles)
@@ -56,13 +58,24 @@ def add_registry_handlers(context: NodeContext, router: Router, replica: Replica
         ]
         accepted = {key: item for key, item in request.activations.items() if key not in refused_ids}
         request = replace(request, activations=accepted)
-        await read_snapshot()
-        async with commit_lock:  # The first caller's commit usually covers the others.
-            base = replica.snapshot
-            if (registry := _extend_registry(base, request, fleet)) != base.state.tower_registry:
-                leadership.check_can_commit()
-                await replica.commit_state(base, replace(base.state, tower_registry=registry))
-        return RegistrationResult(base.state.min_generation, refused_ids, base.state.release.moves_version)
+        state = (await commit_registration(request, fleet)).state
+        return RegistrationResult(state.min_generation, refused_ids, state.release.moves_version)
+
+    async def commit_registration(request: Registration, fleet: Fleet) -> Snapshot:
+        """Other commits follow a rollback, and after an error the hub would first try every other route."""
+        for attempt_index in range(MAX_ATTEMPT_COUNT):
+            if is_read := attempt_index > 0 or commit_lock.locked():
+                await read_snapshot()
+            async with commit_lock:  # The first caller's commit usually covers the others.
+                base = replica.snapshot
+                if (registry := _extend_registry(base, request, fleet)) != base.state.tower_registry:
+                    leadership.check_can_commit()
+                    with contextlib.suppress(ConflictError):  # A successful swap proves that `base` was current.
+                        await replica.commit_state(base, replace(base.state, tower_registry=registry))
+                        return base
+                elif is_read:
+                    return base
+        raise ConflictError(f"other commits have replaced the core state {MAX_ATTEMPT_COUNT} times")
 
     async def read_registry(peer: Peer, placements: msgspec.Raw) -> RegistryStatus:
         """A hub's machines repeat one request, which names all its towers, so it is rarely decoded."""

@@ -10,6 +10,7 @@ import sys
 import time
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import psutil
 import pytest
@@ -130,14 +131,16 @@ class HubUnderTest:
         await wait_until(lambda: len(self.list_worker_pids()) > start_count, 60)
         return await self.pool.set_generations(manifests)
 
-    async def is_serving(self, worker_index, generation):
+    async def is_serving(self, worker_index, generation, content=None):
         response_cipher = self.send_request(worker_index, generation)
         response = await asyncio.wait_for(asyncio.get_running_loop().sock_recv(self._socket, 2048), 60)
         response = decode_response(response_cipher.decrypt(response[:12], response[12:], None))
         if response.reason == FallbackReason.GENERATION_UNAVAILABLE:
             return False
         np.testing.assert_allclose(
-            decode_answer(*response.answers), compute_expected(create_pair(generation).hub, FEATURES), atol=1e-4
+            decode_answer(*response.answers),
+            compute_expected(create_pair(content or generation).hub, FEATURES),
+            atol=1e-4,
         )
         return True
 
@@ -314,3 +317,17 @@ async def test_lack_of_descriptors_is_no_evidence_against_a_model(hub, monkeypat
     monkeypatch.setattr("cellcascade.hub.escalation.worker_pool.load_spec", load_spec_after_error)
     assert (await hub.pool.set_generations([hub.save_generation(1)]))[1].error is None
     assert not errors
+
+
+async def test_a_rollback_to_a_served_model_does_not_wait_for_a_load_in_progress(hub):
+    first, blocked = hub.save_generation(1), hub.save_generation(14)
+    await hub.pool.set_generations([first])
+    load = asyncio.create_task(hub.pool.set_generations([first, blocked]))
+    await wait_until(lambda: any(worker._is_loading for worker in hub.pool._workers.values()), 60)
+    load.cancel()
+    rollback = msgspec.structs.replace(first, number=20, kind="rollback", restores=1, parent_hash="0" * 64)
+
+    reports = await asyncio.wait_for(hub.pool.set_generations([rollback, first]), 30)
+
+    assert not reports[20].error and len(hub.list_worker_pids()) == 2
+    assert await hub.is_serving(0, 20, content=1) and await hub.is_serving(1, 20, content=1)

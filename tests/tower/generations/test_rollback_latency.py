@@ -26,6 +26,17 @@ async def test_a_hub_machine_serves_a_rollback_before_it_collects_garbage(cluste
     await cluster.wait_for_towers(cluster.core.roll_back(2), 0.5)
 
 
+@use_cluster
+async def test_a_rollback_interrupts_the_load_of_a_canary(cluster):
+    await cluster.advance_generations(2)
+    cluster.load_delays_s.update(dict.fromkeys(MACHINE_IDS, 25))
+    cluster.core.publish_learned(canary_rank_limit=1)
+    await asyncio.sleep(5)
+    cluster.load_delays_s.clear()
+    await cluster.wait_for_towers(cluster.core.roll_back(2), 0.5)
+    await cluster.advance_generations(1)
+
+
 @pytest.mark.parametrize("method", [READ_MANIFESTS, RECORD_ACTIVATION], ids=lambda method: method.name)
 def test_a_rollback_does_not_wait_for_the_first_machine_that_it_calls(method):
     async def check_rollback(cluster):

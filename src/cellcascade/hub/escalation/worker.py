@@ -35,6 +35,8 @@ from cellcascade.hub.escalation.worker_messages import (
     GpuState,
     LoadGeneration,
     LoadResult,
+    RepeatGeneration,
+    RepeatResult,
     Reply,
     ReportCounters,
     UnloadGeneration,
@@ -91,6 +93,7 @@ class Worker:
         )
         self._loader_tasks = SimpleQueue[Callable[[], None]]()
         self._models: dict[int, LoadedModel] = {}
+        self._models_lock = threading.Lock()
         self.has_sessions = threading.Event()
 
     def read_commands(self) -> None:
@@ -117,6 +120,8 @@ class Worker:
                 self.has_sessions.set()
             case LoadGeneration(manifest):
                 self._loader_tasks.put(partial(self._load_generation, manifest))
+            case RepeatGeneration(manifest):
+                _send_reply(RepeatResult(manifest.number, self._add_model(manifest)))
             case UnloadGeneration(number):
                 self._loader_tasks.put(partial(self._unload_generation, number))
             case AnnounceStop():
@@ -125,20 +130,25 @@ class Worker:
                 _send_reply(Counters(self.loop.get_totals()))
 
     def _load_generation(self, manifest: Manifest) -> None:
+        report = self._add_model(manifest)
+        trim_heap()
+        _send_reply(LoadResult(report))
+
+    def _add_model(self, manifest: Manifest) -> LoadReport:
         try:
-            loaded = self._models[manifest.number] = self._loader.load_model(manifest)
+            loaded = self._loader.load_model(manifest)
         except Exception as error:  # The errors of the runtimes have no narrower common base.
-            _send_reply(LoadResult(LoadReport(str(error) or type(error).__name__)))
-            return
-        finally:
-            trim_heap()
-        self._serve_models()
+            return LoadReport(str(error) or type(error).__name__)
+        with self._models_lock:
+            self._models[manifest.number] = loaded
+            self._serve_models()
         _, cost, rows_per_s = loaded
-        _send_reply(LoadResult(LoadReport(None, 1e3 * cost.predict_duration_s(1), rows_per_s, 1e3 * cost.row_s)))
+        return LoadReport(None, 1e3 * cost.predict_duration_s(1), rows_per_s, 1e3 * cost.row_s)
 
     def _unload_generation(self, number: int) -> None:
-        loaded = self._models.pop(number)
-        self._serve_models()
+        with self._models_lock:
+            loaded = self._models.pop(number)
+            self._serve_models()
         # Its queued requests expire, so that this thread frees it. `time.sleep` fails under libfaketime.
         select.select([], [], [], ESCALATED_DEADLINE_NS / 1e9)
         del loaded

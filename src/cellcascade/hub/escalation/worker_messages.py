@@ -39,6 +39,12 @@ class LoadGeneration(msgspec.Struct, tag=True):
     manifest: Manifest
 
 
+class RepeatGeneration(msgspec.Struct, tag=True):
+    """Like LoadGeneration for a hub model that the worker serves. It does not wait for a load in progress."""
+
+    manifest: Manifest
+
+
 class UnloadGeneration(msgspec.Struct, tag=True):
     """The reply is an empty LoadResult."""
 
@@ -57,6 +63,11 @@ class LoadResult(msgspec.Struct, tag=True):
     report: LoadReport
 
 
+class RepeatResult(msgspec.Struct, tag=True):
+    number: int
+    report: LoadReport
+
+
 class GpuState(msgspec.Struct, tag=True):
     """A worker's first message. A machine without a GPU has neither a `device` nor an `error`."""
 
@@ -70,8 +81,8 @@ class Counters(msgspec.Struct, tag=True):
     totals: dict[str, float]
 
 
-Command = UpdateSessions | LoadGeneration | UnloadGeneration | AnnounceStop | ReportCounters
-Reply = GpuState | LoadResult | Counters
+Command = UpdateSessions | LoadGeneration | RepeatGeneration | UnloadGeneration | AnnounceStop | ReportCounters
+Reply = GpuState | LoadResult | RepeatResult | Counters
 
 
 def encode_message(message: Command | Reply) -> bytes:

@@ -260,7 +260,7 @@ class WorkerPool:
                     log.emit_event("worker_started", worker_index=index, pid=worker.pid)
                     worker.send_command(UpdateSessions(self._hub_link.list_sessions()))
                     worker.exit_code.add_done_callback(lambda _: self._notify_change())
-                    self._workers[index] = worker
+                    self._workers[index], worker.on_repeat_result = worker, self._notify_change
                     await self._update_worker(worker)
                 log.emit_event("worker_exited", "error", worker_index=index, exit_code=worker.exit_code.result())
                 self._worker_problems[index] = f"ended ({worker.describe_exit()}) and is being replaced"
@@ -284,6 +284,7 @@ class WorkerPool:
                     await worker.unload_generation(min(dropped_numbers))
                 continue
             missing = [item for number, item in self._generations.items() if number not in worker.reports]
+            missing = [item for item in missing if item.manifest.number not in worker.repeated_specs]
             if (generation := next((item for item in missing if item.is_admitted), None)) is None:
                 await self._changed.wait()
                 continue
@@ -311,6 +312,9 @@ class WorkerPool:
 
     def _notify_change(self) -> None:
         for number, generation in self._generations.items():
+            if generation.is_admitted and generation.manifest.kind == "rollback":
+                for worker in self._workers.values():
+                    worker.repeat_generation(generation.manifest)
             if (report := self._get_report(number)) and not report.error:
                 generation.failure_count, generation.error = 0, None
         self._update_conditions()

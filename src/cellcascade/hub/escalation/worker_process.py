@@ -7,7 +7,7 @@ import signal
 import sys
 import time
 from collections import defaultdict, deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 import msgspec
 
@@ -21,6 +21,8 @@ from cellcascade.hub.escalation.worker_messages import (
     GpuState,
     LoadGeneration,
     LoadResult,
+    RepeatGeneration,
+    RepeatResult,
     Reply,
     ReportCounters,
     UnloadGeneration,
@@ -56,6 +58,10 @@ class WorkerProcess:
         """The generations that the process serves."""
         self.spec_refs: dict[int, BlobRef] = {}
         """The hub model of each of those generations."""
+        self.repeated_specs: dict[int, BlobRef] = {}
+        """Likewise for the generations whose RepeatGeneration has no reply yet."""
+        self.on_repeat_result: Callable[[], None] = lambda: None
+        self._refused_numbers: set[int] = set()
         self.crashed_generation = 0
         """The generation whose model call has ended the process, or 0."""
         self.gpu: GpuState | None = None
@@ -104,6 +110,22 @@ class WorkerProcess:
             self.reports[manifest.number], self.spec_refs[manifest.number] = report, manifest.hub.spec
         return report
 
+    def repeat_generation(self, manifest: Manifest) -> None:
+        """Start to serve `manifest` if the process serves its hub model. After a failure, only a load can."""
+        number, spec_ref = manifest.number, manifest.hub.spec
+        is_new = number not in {*self.reports, *self.repeated_specs, *self._refused_numbers}
+        if is_new and spec_ref in self.spec_refs.values():
+            self.repeated_specs[number] = spec_ref
+            self.send_command(RepeatGeneration(manifest))
+
+    def _handle_repeat_result(self, result: RepeatResult) -> None:
+        spec_ref = self.repeated_specs.pop(result.number)
+        if result.report.error:
+            self._refused_numbers.add(result.number)
+        else:
+            self.reports[result.number], self.spec_refs[result.number] = result.report, spec_ref
+        self.on_repeat_result()
+
     async def unload_generation(self, number: int) -> None:
         """Return when its memory is free, or the process has ended."""
         del self.reports[number], self.spec_refs[number]
@@ -132,6 +154,9 @@ class WorkerProcess:
                 reply = decoder.decode(await reader.readexactly(size_bytes))
                 if isinstance(reply, GpuState):
                     self.gpu = reply
+                    continue
+                if isinstance(reply, RepeatResult):
+                    self._handle_repeat_result(reply)
                     continue
                 if isinstance(reply, LoadResult):
                     self._is_loading = False

@@ -60,7 +60,7 @@ class GenerationInstaller:
         self._on_change = on_change
         self._failures = FailureLog(context.log, "generation_sync_failed")
         self._release_changed = context.create_fleet_event()
-        self._download_scope = CancelScope()
+        self._download_scope, self._load_scope = CancelScope(), CancelScope()
         self._download_number = 0
         self._is_download_urgent = False
         self._staged_number = 0
@@ -73,6 +73,8 @@ class GenerationInstaller:
         """A new release interrupts a background download. Only a rollback interrupts that of a released generation."""
         if not self._is_download_urgent or self._store.find_newest_rollback() > self._download_number:
             self._download_scope.cancel_operation()
+        if (rollback := self._find_served_rollback()) and rollback.number != self._download_number:
+            self._load_scope.cancel_operation()
         if self._staged_number in list_release_generations(self._state.release):
             self._staged_number = 0
         self._release_changed.set()
@@ -108,7 +110,9 @@ class GenerationInstaller:
             now = asyncio.get_running_loop().time()
             self._state.expire_tower_polls(now - TOWER_EXPIRY_POLL_COUNT * settings.poll_interval_s)
             try:
-                await self._install_served_rollback()
+                if rollback := self._find_served_rollback():  # It needs no file, so it precedes all work on the disk.
+                    self._state.available.add(rollback.number)
+                    await self._install_generation(rollback, is_downloaded=True)
                 if self._has_lost_blobs():
                     await self._load_stored_generations()
                 await self._free_disk_space()
@@ -127,16 +131,14 @@ class GenerationInstaller:
                 await self._download_scope.run_operation(self._retention.download_models(self._fetcher, resident))
             await consume_event(self._release_changed, settings.poll_interval_s)
 
-    async def _install_served_rollback(self) -> None:
-        """A rollback to models that the machine serves needs no file, so it precedes all work on the disk."""
+    def _find_served_rollback(self) -> Manifest | None:
+        """Return the released generation if it is new, and a rollback to models that the machine serves."""
         state = self._state
         manifest = self._store.manifests.get(state.release.released) if state.release else None
         if manifest is None or manifest.kind != "rollback" or manifest.number in self.load_reports:
-            return
+            return None
         served_hashes = map(self._store.content_hashes.get, state.loaded & state.available)
-        if not self._has_lost_blobs() and manifest.content_hash in served_hashes:
-            state.available.add(manifest.number)
-            await self._install_generation(manifest, is_downloaded=True)
+        return manifest if not self._has_lost_blobs() and manifest.content_hash in served_hashes else None
 
     async def _load_stored_generations(self) -> None:
         """Serve the generations that are intact on disk, after a start or after the loss of a blob.
@@ -232,7 +234,8 @@ class GenerationInstaller:
             self._staged_number = manifest.number
         if is_downloaded or await self._download_scope.run_operation(self._download_models(manifest)):
             others = self._state.rank_generations(self._state.loaded - {manifest.number} - abandoned)
-            await self._load_generations([manifest.number, *others])
+            if not await self._load_scope.run_operation(self._load_generations([manifest.number, *others])):
+                return
             while (report := self.load_reports.get(manifest.number)) and report.error:
                 # The most urgent other generation stays, because no eviction may be enough.
                 *retained, evicted = self._state.rank_generations({manifest.number, *self._state.loaded})

@@ -9,6 +9,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [An import with another feature count ended a hub machine](added-feature-ends-hub-machine.md)
 - [An added feature replaced an existing default](added-feature-replaces-default.md)
 - [A site that was added to the core got no reports](added-site-gets-no-reports.md)
+- [A tower that was added during a hold could serve the held import](added-tower-joins-held-wave.md)
 - [A constant logit mask stopped learning](additive-mask-stops-learning.md)
 - [A generation without its receipt was deleted unarchived after an archive outage](archive-outage-drops-generation.md)
 - [The asyncio client timed out forever in a second event loop](async-client-second-loop.md)
@@ -39,6 +40,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [Closed HTTP connections evicted an open one](closed-connections-evict-open-one.md)
 - [A local user without access could post outcomes from a socket that it then closed](closed-socket-passes-outcome-access.md)
 - [Three core nodes dissolved each other's new clusters](cluster-rebuild-livelock.md)
+- [A coarse answer lost the hub model's mask](coarse-answer-hides-mask.md)
 - [A hub machine logged `damaged_blobs_deleted` without a disk fault](collected-blob-counted-as-damaged.md)
 - [A rollback that exited with 0 was lost with the core's disks](command-confirmed-without-hub.md)
 - [Commands built on the status of a recovering core](commands-built-on-a-recovering-core.md)
@@ -54,6 +56,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [The core repeated a crashed child's work in its own process](crashed-fold-repeated-in-core.md)
 - [A model that crashed during a call kept ending the other generations](crashing-call-ends-other-generations.md)
 - [With one link between core nodes down, a long recovery never ended](cut-link-restarts-recovery.md)
+- [A step of the core's clock lost an acknowledged delta](cutoff-trusts-core-clock.md)
 - [A region's wrong clock lost an acknowledged delta](cutoff-trusts-regional-clocks.md)
 - [Damaged generations stayed retained, and `backup` failed](damaged-generation-fails-backup.md)
 - [A dead machine's last report kept deleting a tower's activation record](dead-machine-keeps-reporting-a-move.md)
@@ -64,7 +67,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [Declared classes renamed a classifier's own classes](declared-classes-relabel.md)
 - [A declared kind applied softmax twice to the other model](declared-kind-squashes-probabilities.md)
 - [One short row closed a connection with a declared schema](declared-width-closes-connection.md)
-- [Learning removes the class weights of a deep tree (open)](deep-tree-loses-class-weights.md)
+- [Learning removed the class weights of a deep tree](deep-tree-loses-class-weights.md)
 - [A bad hub model that was published twice was rolled back to itself](deferred-rollback-restores-bad-import.md)
 - [`delta show` said `archived` for a branch that no archive held](deleted-branch-shown-as-archived.md)
 - [A delta became stale while its hub asked the core, and was admitted](delta-aged-during-lookup.md)
@@ -74,6 +77,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [Copies and descendants of an unhealthy import were healthy](descendants-of-unhealthy-import-healthy.md)
 - [Replacing the core's disks one at a time dropped a queued import](disk-replacement-drops-queued-import.md)
 - [A download made escalations late on a slow uplink](download-fills-slow-uplink.md)
+- [An earlier fleet file undid confirmed settings without being asked to](earlier-fleet-file-undoes-settings.md)
 - [A machine with a lost disk ended the hold of deltas, and one was folded twice](emptied-machine-ends-delta-hold.md)
 - [A hub machine with a lost disk ended a recovery, and a confirmed command was lost](emptied-machine-loses-command.md)
 - [A fold into an import with an empty ledger still replaced the tip](empty-ledger-replaces-tip.md)
@@ -86,6 +90,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [`exclude` undid the commands that only that hub had stored](excluded-hub-commands-undone.md)
 - [An expired manifest hid that a ledger descends from release 0.2](expired-manifest-hides-inexact-ledger.md)
 - [`export` failed at a restart of the core, and `restore` gave up during its recovery](export-does-not-retry.md)
+- [Fleets that began with 0.4.3 took each other's exports for their own](export-of-another-fleet-counts-as-own.md)
 - [Deltas expired if an export was published before its generation returned](export-published-before-return.md)
 - [Failed calls had effects](failed-calls-have-effects.md)
 - [A `publish` that did not fit filled the core's disks for good](failed-publish-fills-disk.md)
@@ -146,6 +151,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [An idle core did not notice the loss of its quorum](idle-core-misses-lost-quorum.md)
 - [Idle guests took the whole share of transfers (partly open)](idle-guests-starve-sync.md)
 - [A fleet that booted from images ignored the newer commands of its backup](image-overrides-newer-backup.md)
+- [The commands of an image from before the first `publish` overrode a backup's](image-without-generation-overrides-backup.md)
 - [A bad import was compared with itself](import-compared-with-itself.md)
 - [An import discarded the period's outcomes](import-discards-outcomes.md)
 - [An import during a training lost the period's outcomes](import-during-training-loses-outcomes.md)
@@ -178,6 +184,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [Tests whose limits had been loosened](loosened-escalation-tests.md)
 - [After the accepted loss of an archive, every `backup` failed](lost-archive-fails-every-backup.md)
 - [A generation that three core nodes had lost blocked `backup` and `rollback`](lost-generation-blocks-backup.md)
+- [The final fold of a lost hub was repeated while no archive was reachable](lost-hub-fold-repeated-without-archive.md)
 - [A lost ledger blocked the import of its generation's export](lost-ledger-blocks-publish.md)
 - [A lost patch kept a branch out of the archive, and stopped learning](lost-patch-blocks-archive.md)
 - [One corrupt receipt made `delta show` fail for all older deltas](lost-receipt-hides-deltas.md)
@@ -218,12 +225,13 @@ Each note gives a bug's cause, and the cost of its fix.
 - [One decision type's model failed the other's requests and dropped its outcomes](one-head-fails-the-other.md)
 - [One of two towers could hide a worse import](one-of-two-towers-hides-worse-import.md)
 - [One of two towers could pass a bad hub model](one-of-two-towers-passes-bad-hub-model.md)
-- [The core folds one replaced lineage per period](one-replaced-lineage-per-period.md)
+- [The core folded one replaced lineage per period](one-replaced-lineage-per-period.md)
 - [One tower's labels rolled back a healthy import](one-tower-decides-validation.md)
 - [A machine behind a one-way partition blocked its hub's activations](one-way-machine-blocks-activation.md)
 - [JSON and metrics gave 0 for unknown figures](outage-figures-are-zero.md)
 - [Outcomes by ID stalled all decisions](outcomes-by-id-stall-decisions.md)
 - [Accepted outcomes were lost when a client closed](outcomes-lost-at-close.md)
+- [A rebuilt hub accepted a delta that it had refused as an outlier](outlier-refusal-forgotten.md)
 - [An interrupted snapshot kept a tower from a generation that fitted on its disk](partial-ancestor-blocks-tower.md)
 - [A partial `publish` changed what it called kept](partial-publish-changes-kept-parts.md)
 - [A pipelined HTTP request was labelled `local` after any wait](pipelined-http-request-labelled-local.md)
@@ -347,6 +355,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [Small, valid budgets carried no delta, rollback or relayed batch](small-budgets-carry-nothing.md)
 - [Any small commit discarded a fold in progress](small-commits-discard-folds.md)
 - [A small step discarded acknowledged deltas](small-step-discards-deltas.md)
+- [A hub machine's snapshot vouched for its old verdicts](snapshot-restores-verdicts.md)
 - [A machine's snapshot restored its watermark, and a tower went back](snapshot-restores-watermark.md)
 - [A watermark's spare lacked the blocks for a write to a full file system](spare-file-lacks-blocks.md)
 - [A spare took the last free blocks, and the other watermark files were never created](spare-starves-first-write.md)
@@ -367,6 +376,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [Swapped classes passed if a model answered no synthetic row](swapped-classes-of-a-rare-class-model.md)
 - [A harmful temperature passed the cost test by chance](temperature-passes-by-chance.md)
 - [A tree with many features never escalated](tied-confidences-never-escalate.md)
+- [An archived branch of release 0.5.0 went unnoticed if its mark was lost before the upgrade](tip-marks-lost-before-upgrade.md)
 - [`--detach` kept its output open, a query ended with its site, and a read-only disk prevented a start](tower-commands-and-read-only-start.md)
 - [A hub accepted a generation and a tower ID on a tower's word](tower-names-false-generation.md)
 - [A tower model read the wrong input](tower-reads-wrong-input.md)

@@ -11,7 +11,7 @@ from cellcascade.tower.decisions.step_loop import StepLoop
 
 
 async def test_response_that_arrives_after_an_activation_does_not_postpone_its_step():
-    link, decider = mock.Mock(), mock.Mock(queue=mock.Mock(row_count=0))
+    link, decider = mock.Mock(), mock.Mock(queue=mock.Mock(row_count=0), call_time_s=0)
     link.scheduler.transfer_due_s = -math.inf
     with mock.patch("cellcascade.tower.decisions.step_loop.HubRouter") as create_escalator:
         steps = StepLoop(mock.Mock(), link, decider, mock.Mock(), lambda: 0)
@@ -51,4 +51,5 @@ async def test_only_costly_work_lengthens_the_wait_for_a_poll(tick_ms, call_ms, 
         (steps.schedule_poll if client == "http" else steps.polls.append)(mock.Mock())
     steps.run_step()
     steps.stop()
-    escalator.run_step.assert_called_once_with(0, pytest.approx(expected_ms / 1000))
+    next_send_ms = expected_ms + call_ms  # The next tick sends only after its model call.
+    escalator.run_step.assert_called_once_with(0, pytest.approx(next_send_ms / 1000))

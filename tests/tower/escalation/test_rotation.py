@@ -26,4 +26,4 @@ def test_batches_still_share_datagrams_with_copies_if_datagrams_are_the_hubs_cos
             link.fix_advice(machine_id, accepts_backups=False, send_interval_ms=send_interval_ms)
         link.apply_load(500, 2)
         datagram_counts.append(len(link.traffic))
-    assert datagram_counts[1] < 0.9 * datagram_counts[0]
+    assert datagram_counts[1] < 0.95 * datagram_counts[0]

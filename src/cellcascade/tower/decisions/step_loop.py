@@ -125,7 +125,8 @@ class StepLoop:
             self._schedule_tick(start_s)
             is_due = True
         if is_due or escalator.primary.rows or (now_s < link.scheduler.transfer_due_s and self._transfer_s == math.inf):
-            escalator.run_step(now_s, self._tick_s)
+            # The next tick sends only after its model call.
+            escalator.run_step(now_s, (self._tick_s if self._tick_s > now_s else now_s) + self._decider.call_time_s)
             self._send_frames(now_s)
             self._schedule_step()
         self._is_in_step = False

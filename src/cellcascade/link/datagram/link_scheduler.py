@@ -221,7 +221,7 @@ class LinkScheduler:
             machine.outstanding_control_bytes += request_bytes + response_bytes
         else:
             self.losses.record_request(exchange)
-        flow.sent_s = now_s
+        flow.sent_s = machine.sent_s = now_s
         if now_s < flow.unanswered_since_s:
             flow.unanswered_since_s = now_s
         if now_s < flow.silent_since_s:

@@ -77,6 +77,7 @@ class MachineState:
     """The machine reported that it does not know the session. The report is unauthenticated, so the key is kept."""
     flows: defaultdict[int, Flow] = field(default_factory=lambda: defaultdict(Flow))
     """By channel."""
+    sent_s: float = -math.inf
     answered_s: float = -math.inf
     heartbeat_sent_s: float = -math.inf
     heartbeat_round_trip_s: float = 0.0
@@ -102,7 +103,7 @@ class MachineState:
 
     def has_unanswered_request(self) -> bool:
         """Return whether a request has left since the machine's latest response."""
-        return any(flow.sent_s > self.answered_s for flow in self.flows.values())
+        return self.sent_s > self.answered_s
 
     def needs_key(self, now_s: float) -> bool:
         if self.session is None or self.is_reset:

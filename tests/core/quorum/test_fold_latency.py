@@ -11,10 +11,11 @@ from cellcascade.core.quorum.finalizer import FoldFinalizer
 from cellcascade.core.release import selection
 from cellcascade.generation.manifest import Release
 from cellcascade.generation.messages import READ_BLOB, BlobRequest
-from cellcascade.generation.quorum import STORE_RECORDS
+from cellcascade.generation.quorum import MAX_HOLD_S, STORE_RECORDS
 from cellcascade.lab.simulation.daemons import run_simulated_hub
 from cellcascade.lab.simulation.network import VirtualNode
 from cellcascade.link.rpc import RetryLaterError
+from tests.core.recovery.support import disconnect_machines
 from tests.core.support import build_batch, build_delta, build_fleet, wait_until
 from tests.core.virtual_core import run_on_core, run_stub_hub
 
@@ -99,3 +100,21 @@ def test_large_fleet_is_ranked_once_although_fewer_than_half_of_its_towers_are_b
 
     assert rank_towers.call_count == 1
     assert sum(release.get_target(tower_id) == 2 for tower_id in serving_ids) >= min_serving_count
+
+
+@run_on_core(run_simulated_hub, hub_ids=HUB_IDS[:3])
+async def test_download_that_outlasts_the_hold_does_not_wait_for_the_calls_to_a_lost_hub(core):
+    send_request, loop = VirtualNode.send_request, asyncio.get_running_loop()
+    download_s = MAX_HOLD_S + 0.5
+
+    async def delay_ledger(self, peer_id, name, body, *arguments):
+        ledger = core.get_snapshot().head.ledger
+        if name == READ_BLOB.name and msgspec.msgpack.decode(body, type=BlobRequest).sha256 == ledger.sha256:
+            await asyncio.sleep(commit_times_s.setdefault(ledger, loop.time()) + download_s - loop.time())
+        return await send_request(self, peer_id, name, body, *arguments)
+
+    commit_times_s = {}
+    await asyncio.sleep(5)
+    disconnect_machines(core, ["m6", "m7", "m8"])
+    with mock.patch.object(VirtualNode, "send_request", delay_ledger):
+        assert download_s < await measure_finalization_s(core) < download_s + 1

@@ -146,8 +146,17 @@ class QuorumClient:
         """The calls to slower machines continue in the background."""
         pending = {self._start_call(machine_id, request): machine_id for machine_id in machine_ids}
         counted: dict[str, Answer] = {}
+        call_count = len(pending)
+
+        def is_hold_useless() -> bool:
+            """A silent machine's call lasts two timeouts, while the others' downloads may end just after their hold."""
+            if not request.hold_s or len(pending) + len(counted) == call_count:
+                return False
+            best_answers = dict.fromkeys(pending.values(), Answer(request.records, 0, Freshness.CURRENT)) | counted
+            return not is_quorum(Coverage(self._context.fleet, best_answers))
+
         while not is_quorum(Coverage(self._context.fleet, counted)):
-            if not pending:
+            if not pending or is_hold_useless():
                 raise RetryLaterError("too few hubs have stored the core's records")
             await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
             if len(pending) > MAX_STARTING_CALL_COUNT:

@@ -35,6 +35,7 @@ from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.http import channel
 from cellcascade.link.http import server as server_module
+from cellcascade.link.http import transport as transport_module
 from cellcascade.link.http.transport import HttpTransport
 from cellcascade.link.relay import RELAY_CALL
 from cellcascade.link.rpc import Empty, Method, Peer, RetryLaterError, Router, Transport, UnreachableError
@@ -200,6 +201,16 @@ async def test_pings_keep_one_connection_to_a_machine_open_beyond_the_idle_timeo
             for machine_id in core.fleet.machines_by_id:
                 await transport.call_method(machine_id, STORE_RECORDS, StoreRequest(), 30)
         assert transport._connector.connection_count == 3
+
+
+async def test_calls_on_an_open_channel_do_not_read_the_credentials(core, monkeypatch):
+    monkeypatch.setattr(transport_module, "CREDENTIALS_CHECK_INTERVAL_S", 60)
+    credentials = core.load_credentials("core-a")
+    credentials.get_client_context = mock.Mock(side_effect=credentials.get_client_context)
+    async with core.run_stub_hubs(), HttpTransport(create_context(core), credentials) as transport:
+        for _ in range(5):
+            await transport.call_method("hub-0-a", STORE_RECORDS, StoreRequest(), 30)
+    assert credentials.get_client_context.call_count == 1
 
 
 @pytest.mark.parametrize(

@@ -29,7 +29,7 @@ from cellcascade.link.budget.http_budget import (
     estimate_wire_bytes,
 )
 from cellcascade.link.budget.tower_budget import compute_handshake_bytes
-from cellcascade.link.call_status import unwrap_result
+from cellcascade.link.call_status import CallStatus, unwrap_result
 from cellcascade.link.http.channel import Channel
 from cellcascade.link.http.protocol import (
     CALL_PATH_PREFIX,
@@ -59,6 +59,8 @@ KEEPALIVE_TIMEOUT_S = 60.0
 CONNECT_TIMEOUT_S = 5.0
 BUSY_SITE_EXTENSION_S = 5.0
 MAX_BUSY_SITE_WAIT_S = 20.0
+CREDENTIALS_CHECK_INTERVAL_S = 1.0
+"""An open channel notices a renewed certificate within this time, or after a refusal. Each check reads two files."""
 
 _CALL_STATUSES = {code: status for status, code in HTTP_STATUSES.items()}
 
@@ -187,6 +189,8 @@ class HttpTransport(Transport):
         self._session: aiohttp.ClientSession | None = None
         self._budgets: dict[str, HttpBudget] = {}
         self._channels: dict[tuple[str, str, ssl.SSLContext], Channel] = {}
+        self._channel_context: ssl.SSLContext | None = None
+        self._context_read_s = -math.inf
         self._site_timeouts: defaultdict[str, dict[asyncio.Timeout, float]] = defaultdict(dict)
         """By core ID, the timeouts of a hub machine's pending calls, and the time up to which they can be extended."""
         self._extension_ends_s: defaultdict[str, float] = defaultdict(float)
@@ -340,11 +344,18 @@ class HttpTransport(Transport):
         origin, _, name = url.partition(CALL_PATH_PREFIX)
         channel = self._open_channel(peer_id, origin)
         response = await channel.send_call(name, body, min(limit_bytes, MAX_CHANNEL_BODY_BYTES))
+        if response and response.status != HTTP_STATUSES[CallStatus.OK]:  # The certificate may have been replaced.
+            self._context_read_s = -math.inf
         return None if response and 0 < response.required_bytes <= limit_bytes else response
 
     def _open_channel(self, peer_id: str, origin: str) -> Channel:
         """Return the open channel, or a new one that connects in the background."""
-        key = peer_id, origin, self._credentials.get_client_context()
+        now_s, context = asyncio.get_running_loop().time(), self._channel_context
+        channel = context and self._channels.get((peer_id, origin, context))
+        if channel and not channel.is_closed() and now_s < self._context_read_s + CREDENTIALS_CHECK_INTERVAL_S:
+            return channel
+        self._channel_context, self._context_read_s = self._credentials.get_client_context(), now_s
+        key = peer_id, origin, self._channel_context
         if key not in self._channels or self._channels[key].is_closed():
             session = self._get_session()
             check_transport = partial(self._connector.check_transport, format_server_name(peer_id))

@@ -25,4 +25,4 @@ Of ten trees each, on 4,000 rows with a 10% class, this many showed weights:
 
 **Limit.** From a depth of 12, over 85% of the rows reach pure leaves. The tree then keeps a shift of 2 or less, and its other rows explain too little.
 
-**Test.** `test_class_weights_of_a_deep_tree_are_measured` and the next test in `tests/model/test_served_actions.py`.
+**Test.** `test_class_weights_of_a_deep_tree_are_measured` and the next two tests in `tests/model/test_served_actions.py`. That of ten trees of depth 12 is a strict xfail.

@@ -23,7 +23,7 @@ Their zeros prove nothing, because a sigmoid rounds to 0 from a logit of about -
 
 A class is masked if both results are below 0.000001, so no probability changes by more.
 
-**Cost.** About ten small nodes, and only if the activation does not directly follow a layer, or that layer has a constant of 1,000 or more.
+**Cost.** About ten small nodes, and only if the logits [can hold a mask](mask-before-last-layer-lost.md).
 Other models, such as scikit-learn's networks, keep their graphs. A stored import gains its masks only when its files are published again.
 
 **Test.** `test_masked_class_is_never_the_action` and the tests of binary models in

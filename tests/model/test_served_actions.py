@@ -110,8 +110,8 @@ def test_stored_temperature_that_raises_the_cost_is_replaced(tmp_path):
     assert measure_cost(calibrated, rows) <= measure_cost(pair, rows)
 
 
-def import_tree(directory, max_depth, class_weight=None):
-    rows = draw_handoff_rows(4000, seed=100)
+def import_tree(directory, max_depth, class_weight=None, seed=100):
+    rows = draw_handoff_rows(4000, seed)
     tree = DecisionTreeClassifier(max_depth=max_depth, class_weight=class_weight, random_state=0)
     onnx.save(to_onnx(tree.fit(rows.features, rows.labels.astype(int)), rows.features[:1]), directory / "tree.onnx")
     sources = [f"handoff={directory / 'tree.onnx'}"]
@@ -129,6 +129,13 @@ def test_temperature_from_few_rows_raises_no_cost_on_other_rows(tmp_path):
 def test_class_weights_of_a_deep_tree_are_measured(tmp_path, max_depth, class_weight):
     pair = calibrate_pair(import_tree(tmp_path, max_depth, class_weight), draw_handoff_rows(4000, seed=0), SETTINGS)
     assert bool(pair.gates[0].tower_class_weights) == bool(class_weight)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/deep-tree-loses-class-weights.md")
+def test_class_weights_of_trees_with_mostly_pure_leaves_are_measured(tmp_path):
+    for seed in range(100, 110):
+        pair = import_tree(tmp_path, max_depth=12, class_weight={0: 1, 1: 10}, seed=seed)
+        assert calibrate_pair(pair, draw_handoff_rows(4000, seed=0), SETTINGS).gates[0].tower_class_weights
 
 
 def test_learning_measures_the_class_weights_of_a_deep_tree(tmp_path):
@@ -168,6 +175,7 @@ def test_masked_class_is_never_the_action(tmp_path, form):
 
 COMPLEMENT = "q = Sub(unit, p) handoff = Concat<axis = 1>(q, p)"
 BOTH_LOGITS = "other = Mul(score, zero) both = Concat<axis = 1>(other, logit) all = Softmax(both)"
+PENALTY = "penalty = Where(is_available, zero, lowest)"
 BINARY_OUTPUTS = {
     "sigmoid": (1, "handoff = Sigmoid(logit)"),
     "masked probability": (2, f"all = Sigmoid(score) p = Where(is_available, all, zero) {COMPLEMENT}"),
@@ -176,6 +184,14 @@ BINARY_OUTPUTS = {
     "split softmax": (1, f"{BOTH_LOGITS} q, handoff = Split<axis = 1>(all, sizes)"),
     "softmax column and complement": (2, f"{BOTH_LOGITS} p = Gather<axis = 1>(all, one) {COMPLEMENT}"),
     "ensemble": (1, "doubled = Add(logit, logit) a = Sigmoid(logit) b = Sigmoid(doubled) handoff = Mean(a, b)"),
+    "mask in a bias": (2, f"{PENALTY} z = Gemm(x, weight, penalty) p = Sigmoid(z) {COMPLEMENT}"),
+    "calibrating layer": (2, f"z = Gemm(logit, gain) p = Sigmoid(z) {COMPLEMENT}"),
+    "L1 norm": (
+        2,
+        """other = Neg(logit) both = Concat<axis = 1>(other, logit) all = Sigmoid(both)
+        ratio = LpNormalization<p = 1>(all) total = ReduceSum(ratio, one) handoff = Div(ratio, total)""",
+    ),
+    "exponential": (2, f"{BOTH_LOGITS} logarithms = LogSoftmax(both) handoff = Exp(logarithms)"),
     "mask in a weight": (
         2,
         f"barred = Not(is_available) bit = Cast<to = 1>(barred) "
@@ -188,7 +204,7 @@ def import_binary_pair(directory, column_count, output, lowest="-1e9"):
     """The first feature times the weight is the logit. A last feature of 1 or more masks the handoff."""
     text = f"""(float[N, 4] x) => (float[N, {column_count}] handoff) <int64[1] one = {{1}}, int64[1] last = {{3}},
         float lowest = {{{lowest}}}, float zero = {{0}}, float unit = {{1}}, float[4, 1] weight = {{1, 0, 0, 0}},
-        float[2, 1] masking = {{1, -1e9}}, int64[2] sizes = {{1, 1}}> {{
+        float[2, 1] masking = {{1, -1e9}}, int64[2] sizes = {{1, 1}}, float[1, 1] gain = {{1.5}}> {{
         score = MatMul(x, weight) flag = Gather<axis = 1>(x, last) is_available = Less(flag, unit)
         logit = Where(is_available, score, lowest) {output} }}"""
     return import_graph(directory, text)
@@ -202,7 +218,7 @@ def test_mask_of_a_binary_model_prevents_a_fallback_model(tmp_path, form):
 
 
 def test_layers_before_an_added_mask_stay_trainable(tmp_path):
-    output = f"penalty = Where(is_available, zero, lowest) z = Add(score, penalty) p = Sigmoid(z) {COMPLEMENT}"
+    output = f"{PENALTY} z = Add(score, penalty) p = Sigmoid(z) {COMPLEMENT}"
     tower, rows = import_binary_pair(tmp_path, 2, output).tower, draw_handoff_rows(64, seed=0)
     assert tower.spec.list_onnx_trainable_names() == ["weight"]
     update = run_to_completion(compute_update(tower, train_graph, [rows], 0.1))
@@ -217,8 +233,11 @@ def test_rounded_probability_of_a_binary_model_is_no_mask(tmp_path, form, lowest
     assert (np.ptp(logits, axis=1) >= 1000).tolist() == [False, False, True] and logits[2].argmax() == 0
 
 
-def test_model_that_cannot_mask_gets_no_nodes_for_masks(tmp_path):
-    tower = import_binary_pair(tmp_path, 2, f"p = Sigmoid(score) {COMPLEMENT}").tower
+@pytest.mark.parametrize(
+    "logit", ["z = Identity(score)", "h = Relu(score) deep = MatMul(h, gain) z = Add(score, deep)"]
+)
+def test_model_that_cannot_mask_gets_no_nodes_for_masks(tmp_path, logit):
+    tower = import_binary_pair(tmp_path, 2, f"{logit} p = Sigmoid(z) {COMPLEMENT}").tower
     assert "Where" not in {node.op_type for node in parse_graph(tower).graph.node}
 
 

@@ -143,7 +143,7 @@ def test_index_out_of_range_fails_only_its_row(device):
 @pytest.mark.parametrize(
     ("operator", "inputs", "attributes"),
     [
-        *[(name, [], {}) for name in ("Ceil", "Erf", "LogSoftmax", "Reciprocal", "Sign", "Softplus")],
+        *[(name, [], {}) for name in ("Ceil", "Erf", "LogSoftmax", "Reciprocal", "Shrink", "Sign", "Softplus")],
         *[(name, [FEATURES[0]], {}) for name in ("Div", "Max", "Min", "Sub", "Sum")],
         ("Elu", [], {"alpha": 0.5}),
         ("Mod", [FEATURES[0]], {"fmod": 1}),

@@ -139,19 +139,21 @@ def test_calibration_needs_enough_rows_with_an_answer(tmp_path):
         calibrate_pair(pair, rows, SETTINGS)
 
 
-def convert_lightgbm_forest(labels):
+def convert_lightgbm_forest(labels, zipmap=True):
     lightgbm, onnxmltools = pytest.importorskip("lightgbm"), pytest.importorskip("onnxmltools")
     classifier = lightgbm.LGBMClassifier(
         boosting_type="rf", subsample=0.7, subsample_freq=1, n_estimators=9, n_jobs=1, verbose=-1
     )
     input_types = [("x", onnxmltools.convert.common.data_types.FloatTensorType([None, 6]))]
-    return onnxmltools.convert_lightgbm(classifier.fit(ROWS.features, np.int64(labels)), initial_types=input_types)
+    classifier.fit(ROWS.features, np.int64(labels))
+    return onnxmltools.convert_lightgbm(classifier, initial_types=input_types, zipmap=zipmap)
 
 
 @pytest.mark.parametrize("labels", [ROWS.labels, np.arange(len(ROWS)) % 3], ids=["binary", "multiclass"])
-def test_faulty_export_of_a_lightgbm_forest_is_refused_without_rows(tmp_path, labels):
+@pytest.mark.parametrize("zipmap", [True, False])
+def test_faulty_export_of_a_lightgbm_forest_is_refused_without_rows(tmp_path, labels, zipmap):
     with pytest.raises(InputError, match="divides the probability of class 1 by 100"):
-        import_pair(save_model(tmp_path, convert_lightgbm_forest(labels)))
+        import_pair(save_model(tmp_path, convert_lightgbm_forest(labels, zipmap)))
 
 
 def test_faulty_export_that_is_no_better_than_a_constant_is_refused(tmp_path):

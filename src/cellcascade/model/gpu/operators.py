@@ -170,6 +170,7 @@ OPERATORS: dict[str, Callable[..., Any]] = {
         [size if size or allowzero else x.shape[axis] for axis, size in enumerate(shape)]
     ),
     "Shape": lambda x, *, start=0, end=None: torch.tensor(x.shape[start:end], dtype=torch.int64),
+    "Shrink": lambda x, *, bias=0.0, lambd=0.5: torch.where(x.abs() <= lambd, 0.0, x - bias * x.sign()),
     "Slice": _slice_tensor,
     "Softmax": lambda x, *, axis=-1: x.softmax(axis),
     "Softplus": functional.softplus,

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellcascade.model.onnx.graph import NodeList, get_attributes
-from cellcascade.model.onnx.output_kind import OutputAnalyzer
+from cellcascade.model.onnx.output_kind import ACTIVATION_OPERATORS, OutputAnalyzer
 from cellcascade.model.serving.heads import MIN_MASKED_LOGIT_GAP
 
 _MAX_UNMASKED_GAP = float(np.nextafter(np.float32(MIN_MASKED_LOGIT_GAP), 0))
@@ -32,11 +32,11 @@ def add_mask_indicator(
         node = analyzer.get_probability_node(value)
         if node is None:
             return value
-        if node.op_type in ("Sigmoid", "Softmax"):
+        if node.op_type in ACTIVATION_OPERATORS:
             if not analyzer.can_mask_logits(logits := node.input[0], tensors):
                 return value
             attributes = get_attributes(node)
-            logits = nodes.add_node("LogSoftmax", logits, **attributes) if node.op_type == "Softmax" else logits
+            logits = nodes.add_node("LogSoftmax", logits, **attributes) if node.op_type != "Sigmoid" else logits
             masks = nodes.add_node("Shrink", logits, lambd=_MAX_UNMASKED_GAP)
             return nodes.add_node(node.op_type, masks, **attributes)
         inputs = [copy_value(item) for item in node.input]

@@ -14,6 +14,8 @@ from cellcascade.model.serving.heads import MIN_MASKED_LOGIT_GAP
 
 OutputKind = Literal["logits", "probabilities"]
 
+ACTIVATION_OPERATORS = ("Sigmoid", "Softmax", "LogSoftmax")
+
 _COPY_OPERATORS = ("Identity", "Cast")
 _RESHAPE_OPERATORS = ("Reshape", "Flatten", "Squeeze", "Unsqueeze", *_COPY_OPERATORS)
 _LABEL_COPY_OPERATORS = ("Concat", *_RESHAPE_OPERATORS)
@@ -26,6 +28,7 @@ _SELECTION_OPERATORS = (
 )
 """Their output has the kind of their first input."""
 _COMBINATION_OPERATORS = ("Concat", "Add", "Sub", "Mul", "Div", "Sum", "Mean", "Where")
+_ARITHMETIC_OPERATORS = ("Concat", "Add", "Sub", "Mul", "Div", "Neg", "Sum", "Mean")
 _CONSTANT_OPERATORS = ("Constant", "ConstantOfShape")
 _LAYER_OPERATORS = ("MatMul", "Gemm", "Conv", *_CLASSIFIER_OPERATORS, *_REGRESSOR_OPERATORS)
 
@@ -70,21 +73,28 @@ class OutputAnalyzer:
         return is_product or (column_count > 1 and self._has_only_softmaxes(name))
 
     def get_probability_node(self, name: str) -> onnx.NodeProto | None:
-        """Return the producer of `name` if it is a sigmoid or a softmax, or if it selects or combines values."""
+        """Return the producer of `name` if it is an activation, or if it selects, combines or normalizes values."""
         node = self._find_producer(name, ())
-        return node if node.op_type in ("Sigmoid", "Softmax", *_SELECTION_OPERATORS, *_COMBINATION_OPERATORS) else None
+        operators = (*ACTIVATION_OPERATORS, *_SELECTION_OPERATORS, *_COMBINATION_OPERATORS, "LpNormalization", "Exp")
+        return node if node.op_type in operators else None
 
     def can_mask_logits(self, name: str, tensors: Mapping[str, NDArray[Any]]) -> bool:
-        """False if the logits `name` come from one layer, and no constant in it or after it has the size of a mask."""
-        node = self._find_producer(name, _SELECTION_OPERATORS)
-        for source in (self._find_producer(item, _RESHAPE_OPERATORS) for item in node.input):
-            value = get_attributes(source).get("value") if source.op_type == "Constant" else None
-            array = tensors.get(source.output[0]) if value is None else numpy_helper.to_array(value)
-            if array is not None and np.abs(array).max(initial=0) >= MIN_MASKED_LOGIT_GAP:
+        """False if each term of the logits `name` comes from a layer, and no constant there has the size of a mask.
+
+        The search continues through a layer, which may only calibrate masked logits, up to the next nonlinear node.
+        """
+        pending, visited = [(name, False)], set[tuple[str, bool]]()
+        while pending:
+            visited.add(entry := pending.pop())
+            node, precedes_layer = self._find_producer(entry[0], _SELECTION_OPERATORS), entry[1]
+            if any(self._is_mask_constant(item, tensors) for item in node.input):
                 return True
-        if node.op_type in ("Add", "Sub", "Mul", "Div", "Neg") and len(operands := self._list_operands(node)) == 1:
-            return self.can_mask_logits(operands[0], tensors)
-        return node.op_type not in _LAYER_OPERATORS
+            if node.op_type in (*_LAYER_OPERATORS, *_ARITHMETIC_OPERATORS):
+                factors = node.input[:2] if node.op_type in _LAYER_OPERATORS else ()  # A third input is a term.
+                pending += {(item, precedes_layer or item in factors) for item in self._list_operands(node)} - visited
+            elif not precedes_layer:
+                return True
+        return False
 
     def is_log_probability(self, name: str) -> bool:
         """The logarithm of a quotient is taken for log odds."""
@@ -102,15 +112,25 @@ class OutputAnalyzer:
 
     def is_faulty_forest(self, name: str) -> bool:
         """Whether `name` is `[1 - p, p]` of a tree classifier's probability divided by 100, as onnxmltools writes."""
-        node = self._find_producer(name, _RESHAPE_OPERATORS)
+        node = self._find_producer(name, ("Mul", *_RESHAPE_OPERATORS))  # With zipmap=False, it ends in a Mul by 1.
         if node.op_type != "Concat" or not self._is_normalization(node):
             return False
         if (quotient := self._find_producer(node.input[1])).op_type != "Div":
             return False
         source, divisor = (self._find_producer(item, _SELECTION_OPERATORS) for item in quotient.input)
-        value = get_attributes(divisor).get("value") if divisor.op_type == "Constant" else None
+        value = self._get_constant(divisor, {})
         is_probability = source.op_type == "TreeEnsembleClassifier" and _get_estimator_kind(source) == "probabilities"
-        return is_probability and value is not None and numpy_helper.to_array(value).tolist() == 100
+        return is_probability and value is not None and value.tolist() == 100
+
+    def _is_mask_constant(self, name: str, tensors: Mapping[str, NDArray[Any]]) -> bool:
+        array = self._get_constant(self._find_producer(name, _RESHAPE_OPERATORS), tensors)
+        if array is None or array.dtype == object:
+            return False
+        return bool(array.max(initial=0) >= MIN_MASKED_LOGIT_GAP or array.min(initial=0) <= -MIN_MASKED_LOGIT_GAP)
+
+    def _get_constant(self, node: onnx.NodeProto, tensors: Mapping[str, NDArray[Any]]) -> NDArray[Any] | None:
+        value = get_attributes(node).get("value") if node.op_type == "Constant" else None
+        return tensors.get(node.output[0]) if value is None else numpy_helper.to_array(value)
 
     def _find_source_kinds(self, name: str) -> set[OutputKind | None]:
         """Return the kinds of the values that `name` selects from or combines. A constant has none."""

@@ -517,6 +517,18 @@ async def test_tower_is_not_added_while_a_hold_cannot_be_ruled_out(core, monkeyp
         await core.push(lambda deployment: deployment.add_tower("added", "hub-1"))
 
 
+async def test_tower_is_added_to_a_new_fleet_that_lacks_a_hub_machine(core, monkeypatch):
+    def end_suspension(limit):
+        core.status = replace(core.status, suspension=None)
+
+    core.status = replace(core.status, release=None, suspension="waiting for hub-1")
+    monkeypatch.setattr(CoreClient, "list_generations", mock.AsyncMock(side_effect=end_suspension))
+
+    await core.push(lambda deployment: deployment.add_tower("added", "hub-1"))
+
+    assert "added" in core.get_fleet().towers_by_id
+
+
 async def test_only_the_core_gets_labels_and_a_pull_of_newer_hub_settings_keeps_them(core):
     old = core.copy_directory("old")
     await core.push(lambda deployment: deployment.change_towers({"tower-1": {"labels": {"region": "west"}}}))

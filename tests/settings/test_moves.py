@@ -113,6 +113,20 @@ async def test_a_move_that_no_hub_can_record_is_refused_unless_it_is_forced_and_
         assert get_placement(fleet, "mobile", "mobile") == ("west" if has_watermark else "east", None)
 
 
+async def test_a_watermark_from_an_interrupted_push_permits_no_forced_move(tmp_path, monkeypatch):
+    async def interrupt_push(self, fleet, *arguments):
+        await stop_nodes(nodes, EAST_IDS, missing_ids=TOWER_IDS)
+        await self._send_fleet(fleet)
+        raise InterruptedError
+
+    async with run_fleet(tmp_path, standby_hub=False) as nodes:
+        with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+            patch.setattr(push.Push, "_distribute_fleet", interrupt_push)
+            await nodes.push(lambda deployment: deployment.change_towers({"mobile": {"watermark_directory": "/nvram"}}))
+        with pytest.raises(InputError, match="--force moves only a tower with a watermark_directory"):
+            await nodes.push(lambda deployment: deployment.rehome_tower("mobile", "west"), force=True)
+
+
 async def test_a_watermark_that_the_home_hub_would_miss_is_refused(tmp_path):
     async with run_fleet(tmp_path, standby_hub="west") as fleet:
         await leave_one_machine(fleet)

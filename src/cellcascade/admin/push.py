@@ -1,6 +1,7 @@
 """Sends a deployment's settings down the tree, follows their progress, and reverts them if they cut nodes off."""
 
 import asyncio
+import contextlib
 import secrets
 import time
 from collections import Counter
@@ -137,6 +138,9 @@ class Push:
         self._replaced_ids = {key for serial, key in deployment.get_holder_ids().items() if serial in serials}
         self._check_replaced_hubs(core_fleet)
         lost_ids = await self._distribute_fleet(deployment.fleet, previous, open_push.awaited_ids)
+        state.unrecorded_watermark_ids = self._select_towers_of_absent_hubs(
+            state.unrecorded_watermark_ids, deployment.fleet, self._list_confirmed_ids()
+        )
         await self._close_push(lost_ids, connected_ids, previous, running_fleet)
         has_finished_moves = state.remove_moves(self._list_confirmed_ids())
         is_rotating = (force or not state.key_step_pending_ids) and deployment.activate_new_keys()
@@ -436,6 +440,7 @@ class Push:
         if added_ids := self._deployment.fleet.towers_by_id.keys() - previous.towers_by_id.keys():
             consequence = f"{format_list(sorted(added_ids))} cannot be added"
             try:
+                await self._wait_for_new_fleet()
                 release = await self._read_current_release(consequence)
             except CallError as error:
                 raise InputError(
@@ -448,22 +453,32 @@ class Push:
                     "add them after its `promote` or `rollback`, or under other IDs"
                 )
 
+    async def _wait_for_new_fleet(self) -> None:
+        """A new fleet stops waiting for its absent hub machines only once a command waits for the core."""
+        client = CoreClient(self._deployment.fleet, self._transport)
+        if (status := await client.get_status()).suspension and status.release is None:
+            with contextlib.suppress(CallError):
+                await client.get_current_status()
+
     def _check_added_watermarks(self, previous: Fleet) -> None:
         """A later --force relies on the hubs' knowledge of a tower's watermark: they then vouch only with the core."""
-        fleet = self._deployment.fleet
-        absent_ids = {hub.id for hub in fleet.hubs if not _has_majority(hub, self._progress)}
-        tower_ids = [
+        added_ids = {
             old.id
             for old in previous.towers
-            if not old.watermark_directory
-            and fleet.towers_by_id.get(old.id, old).watermark_directory
-            and absent_ids.intersection((old.hub, *self._state.former_hubs.get(old.id, ())))
-        ]
-        if tower_ids:
+            if not old.watermark_directory and self._deployment.fleet.towers_by_id.get(old.id, old).watermark_directory
+        }
+        self._state.unrecorded_watermark_ids |= added_ids
+        if tower_ids := self._select_towers_of_absent_hubs(added_ids, previous, self._progress):
             raise InputError(
                 f"nothing was sent: {format_list(tower_ids)} can get a watermark_directory only while two machines of "
                 "the home hub, and of each hub that a move has yet to leave, are connected to record that. Start them"
             )
+
+    def _select_towers_of_absent_hubs(self, tower_ids: set[str], fleet: Fleet, node_ids: Collection[str]) -> set[str]:
+        """Return those of `tower_ids` whose hub in `fleet`, or one of an open move, has no majority in `node_ids`."""
+        absent_ids = {hub.id for hub in self._deployment.fleet.hubs if not _has_majority(hub, node_ids)}
+        towers = (fleet.towers_by_id[key] for key in tower_ids & fleet.towers_by_id.keys())
+        return {item.id for item in towers if absent_ids & {item.hub, *self._state.former_hubs.get(item.id, ())}}
 
     def _check_replaced_hubs(self, running: Fleet) -> None:
         """Towers would keep polling a revoked hub that still answers, and never get its new addresses."""
@@ -480,14 +495,14 @@ class Push:
         """Return the towers that cannot go back after an unrecorded move and a restore from an image.
 
         They have a watermark of their own, or one of the hubs that would vouch for their old generation is destroyed.
-        A watermark that this push adds does not count, because every image of the tower predates it.
+        A watermark counts only once the tower's hubs have confirmed it, because they vouch for an image until then.
         """
         state, discarded_ids = self._state, set(self._discarded_hub_ids)
-        towers_by_id = self._deployment.fleet.towers_by_id
+        kept_ids = {tower.id for tower in self._deployment.fleet.towers if tower.watermark_directory}
         return {
             tower.id
             for tower in previous.towers
-            if (tower.watermark_directory and towers_by_id.get(tower.id, tower).watermark_directory)
+            if (tower.watermark_directory and tower.id in kept_ids and tower.id not in state.unrecorded_watermark_ids)
             or discarded_ids & {tower.hub, previous.standby_hub_ids.get(tower.id), *state.former_hubs.get(tower.id, ())}
         }
 
@@ -513,7 +528,7 @@ class Push:
             tower_ids, cause = list(moves), "fewer than half of the hubs have two connected machines"
         raise InputError(
             f"nothing was sent: the hub or standby of {format_list(tower_ids)} changes, but {cause} to record that. "
-            "Start them. --force moves only a tower with a watermark_directory from an earlier push, or one of a "
+            "Start them. --force moves only a tower with a watermark_directory from a completed push, or one of a "
             "destroyed hub, because another could return to an older generation if it is restored from an image"
         )
 

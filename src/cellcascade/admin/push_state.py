@@ -54,6 +54,8 @@ class PushState(msgspec.Struct):
     """The fleet file of the last push. The commands of earlier releases delete this field."""
     key_cutoffs: dict[str, KeyCutoff] = {}
     """See `Settings.key_cutoffs`."""
+    unrecorded_watermark_ids: set[str] = set()
+    """The towers whose `watermark_directory` was sent, but not confirmed by two machines of each of their hubs."""
 
     def add_key_cutoffs(self, deployment: Deployment, cutoff: KeyCutoff) -> None:
         """Give `cutoff` to each revoked hub machine's key and each retired authority that has none."""

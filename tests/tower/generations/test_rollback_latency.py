@@ -5,6 +5,7 @@ import pytest
 
 from cellcascade.generation.messages import READ_MANIFESTS, RECORD_ACTIVATION
 from cellcascade.lab.faults.specs import Throttle
+from cellcascade.link.rpc import UnreachableError
 from tests.generation.linked_fleet import LinkedFleet
 from tests.generation.sync_cluster import MACHINE_IDS, use_cluster
 
@@ -53,6 +54,31 @@ def test_a_rollback_does_not_wait_for_the_first_machine_that_it_calls(method):
         tower.send_request = stall_first_machine
         await cluster.wait_for_towers(cluster.core.roll_back(2), 1)
         assert len(called_ids) == 2
+
+    use_cluster(check_rollback)()
+
+
+@pytest.mark.parametrize("failure_time_s", [1.5, 60], ids=["dead", "endless"])
+def test_a_rollback_behind_a_failing_long_poll_is_read_once(failure_time_s):
+    """After a failed poll, the other two machines return the release together."""
+
+    async def check_rollback(cluster):
+        await cluster.advance_generations(2)
+        await asyncio.sleep(5)
+        tower, names = cluster.nodes["tower-0"], []
+        send_request = tower.send_request
+
+        async def fail_first_call(peer_id, name, *arguments):
+            names.append(name)
+            if len(names) == 1:
+                await asyncio.sleep(failure_time_s)
+                raise UnreachableError(f"{peer_id} timed out")
+            return await send_request(peer_id, name, *arguments)
+
+        tower.send_request = fail_first_call
+        await cluster.wait_until(lambda: names, 2)
+        await cluster.wait_for_towers(cluster.core.roll_back(2), 3)
+        assert names.count(READ_MANIFESTS.name) == 1
 
     use_cluster(check_rollback)()
 

@@ -23,6 +23,7 @@ class _OverdueError(Exception):
 
 @dataclass(eq=False)
 class _Call:
+    peer_id: str
     timeout: asyncio.Timeout
     can_expire: bool
 
@@ -66,7 +67,8 @@ class MachineSource(PeerSource):
         return is_slower or peer_id in self._overdue_ids
 
     async def _call_peer(self, peer_id: str, request: BlobRequest) -> BlobChunk:
-        loop, call = asyncio.get_running_loop(), _Call(asyncio.timeout(None), request not in self._repeated_requests)
+        loop = asyncio.get_running_loop()
+        call = _Call(peer_id, asyncio.timeout(None), can_expire=request not in self._repeated_requests)
         start_s = loop.time()
         try:
             async with call.timeout:
@@ -78,17 +80,20 @@ class MachineSource(PeerSource):
             self._last_end_s = loop.time()
             self._overdue_ids.add(peer_id)
             raise _OverdueError from None
+        else:
+            time_s, self._last_end_s = loop.time() - max(start_s, self._last_end_s), loop.time()
+            if len(chunk.data or b"") == self.chunk_bytes:
+                self._overdue_ids.clear()
+                self._record_time(peer_id, time_s)
+            return chunk
         finally:
             self._calls.remove(call)
             self._start_first_timeout()
-        time_s, self._last_end_s = loop.time() - max(start_s, self._last_end_s), loop.time()
-        if len(chunk.data or b"") == self.chunk_bytes:
-            self._overdue_ids.clear()
-            self._record_time(peer_id, time_s)
-        return chunk
 
     def _start_first_timeout(self) -> None:
-        if self._calls and (call := self._calls[0]).can_expire and call.timeout.when() is None:
+        """If a second machine is overdue too, the link is probably the cause."""
+        call = self._calls[0] if self._calls else None
+        if call and call.can_expire and call.timeout.when() is None and self._overdue_ids <= {call.peer_id}:
             call.timeout.reschedule(asyncio.get_running_loop().time() + self._get_timeout_s())
 
     def _get_timeout_s(self) -> float:

@@ -55,6 +55,7 @@ class HubPoller:
         self._on_change = on_change
         self._failures = FailureLog(context.log, "hub_poll_failed")
         self._start_time = 0.0
+        self._urgent_lock = asyncio.Lock()
         self._parent_ids: tuple[str, ...] = ()
         self._fleet: Fleet | None = None
         self._placement = self._get_placement()
@@ -185,7 +186,7 @@ class HubPoller:
             event.set()
 
     async def _poll_machine(self, hub: HubState, machine_id: str, hold_s: float) -> bool:
-        """Return whether `machine_id` answered. Until its first activation, the tower takes releases from both hubs."""
+        """Return False after a failure. Until its first activation, the tower takes releases from both hubs."""
         context, state, loop = self._context, self._state, asyncio.get_running_loop()
         await self._recorder.save_move_count(can_decrease=state.phase is Phase.SERVING)
         uptime_s = loop.time() - self._start_time
@@ -194,9 +195,16 @@ class HubPoller:
         poll = state.build_poll(activation, hold_s, takes_release, sends_manifest=machine_id in self._asking_ids)
         timeout_s = hold_s + context.fleet.distribution.poll_timeout_s
         status, due_time = None, loop.time() + hold_s
+        # A machine that keeps making progress never times out, and its long poll would hide a rollback meanwhile.
+        can_abandon = hold_s > 0 and state.phase is Phase.SERVING and len(hub.responsive_ids) > 1
         try:
-            status = await self._transport.call_method(machine_id, WATCH_HUB if hold_s else POLL_HUB, poll, timeout_s)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_s + hub.get_hedge_delay_s() if can_abandon else None):
+                    method = WATCH_HUB if hold_s else POLL_HUB
+                    status = await self._transport.call_method(machine_id, method, poll, timeout_s)
             hub.record_poll_delay(machine_id, loop.time() - due_time)
+            if status is None:
+                return True
             if self._defer_adoption(hub, machine_id, status):
                 return True
             if status.is_release_deferred:
@@ -278,8 +286,10 @@ class HubPoller:
         release = verify_record(signed, Release, self._keyring)
         numbers = list_release_generations(release)
         numbers += filter(None, [release.get_tower_shadow(self._context.node_id)])
-        if is_urgent and self._state.phase is Phase.SERVING and not self._store.manifests.keys() >= set(numbers):
-            await self._fetch_urgent_manifests(hub, machine_id, numbers)
+        if is_urgent and self._state.phase is Phase.SERVING:
+            async with self._urgent_lock:  # Each machine's poll returns the release, and the budget may be small.
+                if not self._store.manifests.keys() >= set(numbers):
+                    await self._fetch_urgent_manifests(hub, machine_id, numbers)
         await self._store.fetch_manifests(self._transport, machine_id, numbers)
         if (target := release.get_target(self._context.node_id)) not in self._store.manifests:
             raise RetryLaterError(f"{machine_id} did not return the manifest of generation {target}")

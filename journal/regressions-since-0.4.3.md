@@ -7,8 +7,8 @@ Single runs on different hosts suggested four regressions. Each was measured aga
 
 | Suspicion | Finding |
 | --- | --- |
-| Towers use 20% more CPU | Real. About 5 points are recovered at 40% escalations |
-| `bench hub` has fallen from 2.1 times mosec to 1.4 | Neither confirmed nor excluded. The efficiency at equal rates is the same, and 0.4.3 itself gives 1.2 to 2.4 on a noisy host |
+| Towers use 20% more CPU | Real. About 5 points are recovered at 40% escalations, and [more later](busy-tower-cost.md) |
+| `bench hub` has fallen from 2.1 times mosec to 1.4 | [Not confirmed on a quiet machine](#on-a-quiet-machine). 0.4.3 itself gives 1.2 to 2.4 on a noisy host |
 | `memory_bound_overload` recovers worse | Not confirmed |
 | LiteRT is 10 to 20% slower without VNNI | At most 6%, and only from 24 rows |
 
@@ -106,6 +106,23 @@ The new code lost 1.5 to 2.1% to discards and up to 2.7% to the buffer's limit i
 
 A probable cause, which was not measured: a worker with a third of a CPU cannot answer a datagram that has already waited for 28 ms. Just beyond saturation, the new code is thus far better than 0.4.3.
 The ratio needs a quiet host, or a search that repeats a failed step.
+
+### On a quiet machine
+
+**The hub is not 19% slower.** 0.4.3 and `b91656bf` alternated three times on a quiet machine of 32 cores. Each run had steps of 2.5 s at fixed rates, and then a short search for mosec's best rate,
+with four steps of 1.5 s for each request size. Thousands of rows per CPU-second, in the order of the runs:
+
+| Version | Steal time | 60,000 requests/s of 1 row | Of 4 rows | 30,000 of 1; of 4 | mosec: 1; 4 rows |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.3 | 0.5% | 27.2, 28.7 | 89, 90 | 23.6; 81 | 13.1; 51 |
+| New | 0.7% | 29.0, 31.2 | 91, 94 | 23.1; 77 | 14.3; 50 |
+| 0.4.3 | 0.2% | 29.2, 28.4 | 89, 98 | 22.1; 81 | 12.4; 53 |
+| New | 0.02% | 35.3, 41.7 | 116, 107 | 30.1; 98 | 17.3; 63 |
+| 0.4.3 | 0.02% | 40.8, 38.4 | 119, 99 | 28.6; 91 | 13.6; 57 |
+| New | 0.01% | 32.6, 37.1 | 110, 120 | 30.0; 101 | 17.3; 61 |
+
+Both versions, and mosec, gained 20 to 35% when the host became idle after the third run. That is more than the suspected difference. At 60,000 requests/s, the new code is 5% better at one row and 1% at four in the first three runs,
+and 7% worse and 4% better in the last three. It answered every request on time, and 0.4.3 missed 0.3% in one step. The hub was not changed.
 
 ## Recovery after an overload
 

@@ -38,3 +38,22 @@ The median tower pays 2 to 3 s. A weight is at least a quarter, so that a patch 
 
 A test of a rebooted tower with a full disk began to fail, and failed for 6 of 24 seeds before this work too. Without a lower bound, the tower kept the model of its stored activation, which an earlier
 eviction had deleted, and deleted the one that it had served. It now keeps that one. One of the 24 seeds still fails: with both models on the disk, it keeps the older one, serves the newer from memory, and needs a download after the next reboot.
+
+## The first chunk from a slow machine
+
+In the next full run, canaries needed 29 s in the median and at most 44 s before the trial passed. Three hubs of 270 to 300 towers with one saturated machine finished after 103 to 115 s, against 62 s for an equal hub.
+The first chunk from such a machine, and each later trial of it, cost 15 to 40 s, because its late responses pause the other calls. Seconds for half and the last of nine towers, in virtual time:
+
+| | Before | Cancel once three later chunks have ended | Once one has | Cancel after three times the fastest machine's time (chosen) |
+| --- | --- | --- | --- | --- |
+| No fault | 20.6, 20.7 | 20.7, 20.7 | 20.7, 20.7 | 20.6, 20.7 |
+| One machine stops for 2 of 4 s | 27, 31 | 24, 29 | 23, 23 | 23, 24 |
+| It has 1% of a core | 34, 34 | 34, 35 | 28, 30 | 23, 23 |
+| It has 0.3% | 90, 109 | 29, 102 | 27, 56 | 24, 27 |
+| The same, on an access link of 1 Mbps for each tower, which needs 43 | Over 150 | | 88, 91 | 49, 51 |
+| The link fades to 0.4 Mbps for 3 of 6 s | 38, 39 | | | 40, 41 |
+
+Waiting for later chunks fails because the slow call holds them up too. A timer cannot tell a slow machine from a fade, so a chunk is cancelled only once, and only one machine's chunks at a time. The last row is the cost.
+
+**Not fixed.** The last towers of that run, at 141 s, ran on a host with 30% steal time. Stopping a tower for half of the time costs only 36 s in virtual time, but 30 ms of jitter on its link costs
+64 to 96 s (65 to 91 without the cancellation, and 52 to 76 on an earlier commit; at 8 and 16 ms the medians of all three are equal), and both together over 150 s. The probable cause is that the link model takes jitter for a queue, and slows transfers to protect escalations.

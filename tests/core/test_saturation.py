@@ -3,6 +3,9 @@
 import asyncio
 import contextlib
 import math
+import socket
+import ssl
+import struct
 import subprocess
 import sys
 from collections import Counter
@@ -10,7 +13,9 @@ from functools import partial
 from unittest import mock
 
 import msgspec
+import psutil
 import pytest
+import uvloop
 
 from cellcascade.admin.core_client import CALL_TIMEOUT_S, CoreClient
 from cellcascade.config.fleet import Role
@@ -37,6 +42,7 @@ from cellcascade.link.http import channel
 from cellcascade.link.http import server as server_module
 from cellcascade.link.http import transport as transport_module
 from cellcascade.link.http.transport import HttpTransport
+from cellcascade.link.identity.credentials import format_server_name
 from cellcascade.link.relay import RELAY_CALL
 from cellcascade.link.rpc import Empty, Method, Peer, RetryLaterError, Router, Transport, UnreachableError
 from cellcascade.node.context import NodeContext
@@ -186,6 +192,35 @@ async def test_handshakes_of_operators_and_core_nodes_do_not_queue_behind_hubs(c
         await call_site(caller_id)
         assert queue_names == ["handshakes"]
         is_open.set()
+
+
+def test_broken_handshakes_neither_stop_the_site_nor_keep_their_sockets(core):
+    def break_handshakes():
+        context = core.load_credentials("hub-0-a").get_client_context()
+        for index in range(120):
+            with socket.create_connection(core.fleet.get_address(None, "core-a")) as connection:
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", index % 2, 0))
+                if index % 3 == 0:
+                    connection.sendall(b"not TLS" * (index % 9))
+                    continue
+                name = format_server_name("core-a")
+                with context.wrap_socket(connection, server_hostname=name, do_handshake_on_connect=False) as tls:
+                    tls.setblocking(index % 3 == 1)
+                    with contextlib.suppress(ssl.SSLWantReadError):
+                        tls.do_handshake()
+
+    async def call_site():
+        router = Router()
+        router.add_handler(PING, lambda peer, request: asyncio.sleep(0, request))
+        async with run_components(CoreHttpServer(create_context(core), core.load_credentials("core-a"), router)):
+            await asyncio.sleep(0.1)
+            descriptor_count = psutil.Process().num_fds()
+            await asyncio.to_thread(break_handshakes)
+            async with HttpTransport.for_operator(core.fleet, core.load_credentials("hub-0-a")) as transport:
+                await transport.call_method("core-a", PING, Empty(), 30)
+            await wait_until(lambda: psutil.Process().num_fds() <= descriptor_count + 2)
+
+    uvloop.run(call_site())
 
 
 async def test_pings_keep_one_connection_to_a_machine_open_beyond_the_idle_timeouts(core, monkeypatch):

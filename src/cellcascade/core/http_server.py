@@ -67,8 +67,9 @@ class CoreHttpServer(HttpServer):
                     await asyncio.sleep(ACCEPT_RETRY_S)
 
     async def _run_handshake(self, runner: web.AppRunner, connection: socket.socket) -> None:
+        """A failure ends only this connection. uvloop can report a reset as a RuntimeError."""
         assert runner.server
-        with contextlib.suppress(OSError), contextlib.ExitStack() as ownership:
+        with contextlib.suppress(OSError, RuntimeError), contextlib.ExitStack() as ownership:
             ownership.enter_context(connection).setblocking(False)
             async with asyncio.timeout(CLIENT_HELLO_TIMEOUT_S):
                 await wait_until_readable(connection)

@@ -7,8 +7,8 @@ from cellcascade.cli import recovery
 from cellcascade.lab.simulation.disk import VirtualDisk
 from cellcascade.lab.simulation.loop import VirtualLoop
 from cellcascade.link.rpc import RejectedError
-from tests.core.recovery.support import destroy_machines, restore_disks
-from tests.core.support import MACHINE_IDS, build_delta, build_fleet, build_pair
+from tests.core.recovery.support import destroy_core_and_hub
+from tests.core.support import build_delta, build_fleet, build_pair
 from tests.core.virtual_core import PERIOD_S, VirtualCore, run_stub_hub
 
 
@@ -22,8 +22,7 @@ def test_restore_that_omits_every_generation_fails(tmp_path, monkeypatch):
         for sequence in range(4):
             await core.fold_deltas(build_delta(sequence))
         assert 1 not in (await write_backup(core.client, backup)).generations
-        destroy_machines(core, MACHINE_IDS)
-        restore_disks(core)
+        await destroy_core_and_hub(core)
         assert await core.client.publish_models(build_pair(1)) == 1
         return await operation(core.client)
 

@@ -42,6 +42,14 @@ def destroy_machines(core, machine_ids, is_replaced=True):
             node.restart()
 
 
+async def destroy_core_and_hub(core):
+    for node_id in (*core.services, *MACHINE_IDS):
+        core.nodes[node_id].power_off()
+    await asyncio.sleep(1)  # A message in flight would give a record to the new nodes.
+    destroy_machines(core, MACHINE_IDS)
+    restore_disks(core)
+
+
 def disconnect_machines(core, machine_ids, core_ids=CORE_IDS):
     core.network.blocked_pairs.clear()
     for machine_id in machine_ids:

@@ -10,7 +10,7 @@ import pytest
 from cellcascade.lab.simulation import daemons
 from cellcascade.lab.simulation.daemons import SimulatedTower, run_simulated_hub
 from cellcascade.protocol.client import FallbackReason, Source
-from tests.core.recovery.support import destroy_machines, disconnect_machines, restore_disks
+from tests.core.recovery.support import destroy_core_and_hub, destroy_machines, disconnect_machines
 from tests.core.support import MACHINE_IDS, build_delta, build_pair, build_rows, wait_until
 from tests.core.virtual_core import PERIOD_S, run_on_core
 
@@ -42,8 +42,7 @@ async def count_sources(node):
 async def repeat_first_generation(core):
     """Leave the hub without the core, so that no new block of numbers ends the repetition."""
     core.network.blocked_pairs.update(link for key in MACHINE_IDS for link in (("t0", key), (key, "t0")))
-    destroy_machines(core, MACHINE_IDS)
-    restore_disks(core)
+    await destroy_core_and_hub(core)
     assert await core.client.publish_models(build_pair(4), True, True) == 1
     await asyncio.sleep(10)
     disconnect_machines(core, MACHINE_IDS)

@@ -18,6 +18,7 @@ from tests.core.recovery.support import (
     OTHER_MACHINE_IDS,
     TWO_HUBS,
     copy_disks,
+    destroy_core_and_hub,
     destroy_machines,
     disconnect_machines,
     exclude_hub,
@@ -119,11 +120,7 @@ async def test_late_tower_ends_the_numbers_that_a_fleet_without_any_record_has_r
         await core.client.publish_models(build_pair(seed), True, True)
     await wait_for_released_generation(core)
     tower.process.kill()
-    for node_id in ("east", *MACHINE_IDS):
-        core.nodes[node_id].power_off()
-    await asyncio.sleep(1)  # A message in flight would give a record to the new nodes.
-    destroy_machines(core, MACHINE_IDS)
-    restore_disks(core)
+    await destroy_core_and_hub(core)
     for number in range(1, new_head + 1):
         assert await core.client.publish_models(build_pair(3 + number), True, True) == number
     if is_core_rebooted:

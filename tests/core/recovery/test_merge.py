@@ -2,6 +2,7 @@
 
 from unittest import mock
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -135,3 +136,18 @@ def test_forgotten_subjects_lose_no_pin_and_end_every_recovery(data):
         merged = commands.merge_commands(own.release, [state.release for state in others])
         assert not any(commands.has_newer_command(state.release, merged) for state in others)
     assert set(merged.pinned) >= {key for key, value in last_commands.items() if isinstance(key, int) and value}
+
+
+@pytest.mark.parametrize(("is_validation_open", "expected"), [(True, {2: 2}), (False, {})])
+def test_only_a_finished_validation_ends_the_suspicion_of_another_epoch(is_validation_open, expected):
+    """Import 2 is cleared of its predecessor's fault, and then suspect by itself. A recovery misses the suspicion."""
+    record = ReleaseRecord(generation=2, timestamp_seconds=0, kind="import", cause="publish", verdict="unverified")
+    cleared = CoreState(history=(record,), unvalidated_imports={2: 1}, refuted_imports=(2,)).update_release()
+    suspect = replace(cleared, suspect_ancestors={2: 2}, refuted_imports=()).update_release()
+    recovered = replace(cleared, min_generation=100, unvalidated_imports={2: 1} if is_validation_open else {})
+    recovered = replace(recovered, release=replace(suspect.release, sequence=1000)).update_release()
+
+    merged = merge_states(recovered, [suspect], recovered, GRAPH)
+
+    assert merged.suspect_ancestors == expected
+    assert merged.refuted_imports == (() if expected else (2,))

@@ -131,7 +131,9 @@ def _update_record(
 
 
 def _omit_refuted(suspects: Mapping[int, int], later: CoreState) -> dict[int, int]:
-    return {number: ancestor for number, ancestor in suspects.items() if ancestor not in later.refuted_imports}
+    """While the validation of an import is open in `later`, its refutation may precede the entries of `suspects`."""
+    refuted = set(later.refuted_imports).difference(later.unvalidated_imports)
+    return {number: ancestor for number, ancestor in suspects.items() if ancestor not in refuted}
 
 
 def _omit_ended_suspicions(state: CoreState, newest: CoreState, manifests: Mapping[int, Manifest]) -> dict[int, int]:

@@ -7,6 +7,6 @@ of a `Gemm`, as `torch.addmm` writes it, or preceded a calibrating layer. Behind
 
 **Fix.** It follows every term of the logits, and continues through layers up to the next nonlinear node. The copy of the last nodes includes those two operators.
 
-**Limit.** A mask before a hidden activation, and a mean that a `MatMul` computes, are still unknown unless the file ends in its logits, softmax or sigmoid.
+**Limit.** A mask before a hidden activation is still unknown unless the file ends in its logits, softmax or sigmoid.
 
 **Test.** `BINARY_OUTPUTS` in `tests/model/test_served_actions.py`.

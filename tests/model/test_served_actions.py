@@ -21,7 +21,7 @@ from cellcascade.errors import InputError
 from cellcascade.lab.bench.quality.fleet import LearningFleet
 from cellcascade.model.format.files import read_model, read_model_pair, write_model_pair
 from cellcascade.model.format.rows import select_rows
-from cellcascade.model.format.schema_file import SchemaFile
+from cellcascade.model.format.schema_file import SchemaFile, read_schema_file
 from cellcascade.model.onnx.combination import combine_heads
 from cellcascade.model.onnx.graph import parse_graph
 from cellcascade.model.onnx.training import train_graph
@@ -230,6 +230,20 @@ def test_layers_before_an_added_mask_stay_trainable(tmp_path):
 def test_rounded_probability_of_a_binary_model_is_no_mask(tmp_path, form, lowest):
     tower = import_binary_pair(tmp_path, *BINARY_OUTPUTS[form], lowest).tower
     logits = compute_all_logits(tower, np.float32([[-400, 0, 0, 0], [400, 0, 0, 0], [400, 0, 0, 1]]))
+    assert (np.ptp(logits, axis=1) >= 1000).tolist() == [False, False, True] and logits[2].argmax() == 0
+
+
+@pytest.mark.parametrize("operator", ["MatMul", "Gemm"])
+def test_mask_passes_a_matrix_product_of_probabilities(tmp_path, operator):
+    text = f"""(float[N, 2] x) => (float[N, 1] handoff) <int64[2] first = {{0, 0}}, int64[1] last = {{1}},
+        float lowest = {{-1e9}}, float unit = {{1}}, float[2, 1] shares = {{0.25, 0.75}}> {{
+        scores = Gather<axis = 1>(x, first) flag = Gather<axis = 1>(x, last) is_available = Less(flag, unit)
+        logits = Where(is_available, scores, lowest) members = Sigmoid(logits)
+        handoff = {operator}(members, shares) }}"""
+    sources, schema_path = write_graph(tmp_path, text), tmp_path / "schema.toml"
+    schema_path.write_text('outputs.handoff.kind = "probabilities"')
+    pair = prepare_model_pair(*read_model_pair(sources, sources, schema_file=read_schema_file(schema_path)), SETTINGS)
+    logits = compute_all_logits(pair.tower, np.float32([[-400, 0], [400, 0], [400, 1]]))
     assert (np.ptp(logits, axis=1) >= 1000).tolist() == [False, False, True] and logits[2].argmax() == 0
 
 

@@ -75,6 +75,8 @@ class OutputAnalyzer:
     def get_probability_node(self, name: str) -> onnx.NodeProto | None:
         """Return the producer of `name` if it is an activation, or if it selects, combines or normalizes values."""
         node = self._find_producer(name, ())
+        if node.op_type in ("MatMul", "Gemm"):  # A product of probabilities and constants is a weighted mean.
+            return node if all(self.infer_kind(item) == "probabilities" for item in self._list_operands(node)) else None
         operators = (*ACTIVATION_OPERATORS, *_SELECTION_OPERATORS, *_COMBINATION_OPERATORS, "LpNormalization", "Exp")
         return node if node.op_type in operators else None
 

@@ -101,6 +101,8 @@ class LocalFleet(contextlib.ExitStack):
 
     def read_events(self, event, node_id=None):
         lines = (self.directory / "log.jsonl").read_text().split("\n")[:-1]
+        invalid_lines = [line for line in lines if not line.startswith("{")]
+        assert not invalid_lines, "a daemon has logged lines that are not JSON:\n" + "\n".join(invalid_lines)
         return [
             record
             for record in map(json.loads, lines)

@@ -6,6 +6,8 @@ import time
 from collections.abc import Generator
 from pathlib import Path
 
+import numpy as np
+
 from cellcascade.background.objects import BackgroundObject
 from cellcascade.background.shared_memory import allocate_buffers
 from cellcascade.model.spec import Floats
@@ -52,3 +54,10 @@ def use_cpu_in_steps(step_count: int) -> Generator[None, None, int]:
 def read_archive_file(archive: Disk | None, name: str, timeout_s: float) -> bytes:
     archive_disk.READ_TIMEOUT_S = timeout_s
     return archive.read_file(name)
+
+
+def run_with_error_state(started_path: str) -> Generator[None, None, None]:
+    with np.errstate(over="raise"):
+        Path(started_path).touch()
+        while True:
+            yield

@@ -26,6 +26,7 @@ from cellcascade.storage.blob_store import BlobStore, MissingBlobError
 from cellcascade.storage.file_disk import FileDisk
 from tests.background import jobs
 from tests.generation.sync_cluster import HEADS
+from tests.waiting import wait_until
 
 
 @pytest.fixture(autouse=True)
@@ -150,3 +151,15 @@ async def test_hanging_archive_blocks_no_later_job(tmp_path):
             with pytest.raises(OSError, match=message):
                 await run_job(jobs.read_archive_file, archive, "fifo", 1.0)
         assert (await run_job(jobs.get_process_state))[0] == process.pid
+
+
+async def test_process_whose_tower_has_ended_during_a_job_logs_nothing(tmp_path, capfd):
+    process, started_path = BackgroundProcess(4, can_fork=False), tmp_path / "started"
+    job = run_long_job(1, jobs.run_with_error_state, str(started_path))
+    await wait_until(started_path.exists, timeout_s=60)
+
+    process._channel.socket.close()
+    await asyncio.to_thread(os.waitpid, process.pid, 0)
+
+    job.cancel()
+    assert capfd.readouterr().err == ""

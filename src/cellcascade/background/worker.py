@@ -85,17 +85,19 @@ def _describe_error(error: Exception) -> tuple[list[object], str]:
     return [repr(error)], "builtins:ChildProcessError"
 
 
-def serve_jobs(descriptor: int, core_count: float) -> None:
-    """Return when the tower closes its end of the socket `descriptor`."""
+def serve_jobs(descriptor: int, core_count: float) -> NoReturn:
+    """Exit when the tower closes its end of the socket `descriptor`."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     lower_priority()
     is_sharing_enabled.set(True)
     with contextlib.suppress(OSError):  # If training exhausts the memory, the kernel kills this process first.
         Path("/proc/self/oom_score_adj").write_text("1000")
-    with contextlib.suppress(ConnectionError):
+    try:
         # Once the tower has ended, its successor may already use the data directory.
         pacer = Pacer(core_count, os.getppid(), on_process_exit=lambda: os._exit(0))
         _Worker(Channel(socket.socket(fileno=descriptor)), pacer).run_jobs()
+    except ConnectionError:
+        os._exit(0)  # A job that is finalized outside its context prints a traceback if it is inside `np.errstate`.
 
 
 if __name__ == "__main__":

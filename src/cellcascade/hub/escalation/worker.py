@@ -201,8 +201,8 @@ def main() -> None:
     gc.freeze()  # A full collection over the imported modules would stall the loop.
     for function in (worker.read_commands, worker.serve_requests):
         threading.Thread(target=_run_and_exit, args=(function,)).start()
-    _run_and_exit(worker.run_loader)
+    worker.run_loader()
 
 
 if __name__ == "__main__":
-    main()
+    _run_and_exit(main)

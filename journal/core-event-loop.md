@@ -73,6 +73,15 @@ That also ended two of the three runs with 500 hubs, before they printed anythin
 | 200 hubs, half a CPU | 0 | 1.3 to 2.2 | 13; 79 | 1.5, 0.9; 6.7, 6.2 |
 | The same before | 0 | 4.7 to 27, and one failed | 21; 92 | None within the phase. 607 polls failed, against none |
 
+With 9,000 real towers, one run before and one after, on different machines and with other changes, the main thread's share of py-spy's samples was:
+
+| In windows of 30 s | `b91656bf` | `c566b1cb` |
+| --- | --- | --- |
+| The first leader | 37 to 46% | **47 to 58%** |
+| The site that took over | 65 to 80% | 42 to 70% |
+
+No lease was lost without a fault in either. Why the first leader was busier was not traced. uvloop's own frame has 8 to 15 points, and the summary pass 3 to 8.
+
 ## What stands in the way
 
 - **`status` takes over 1.5 s on a saturated site.** Starting Python takes 0.6 to 0.7 s, renewing the summaries of changed hubs up to 0.4 s, and the calls pass an estimated 30 iterations.

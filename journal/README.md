@@ -10,6 +10,7 @@ Each entry has a problem, the options that were tried, and their figures at that
 - [A tower's background process](background-process.md)
 - [Alternating comparisons with earlier commits](baseline-comparison.md)
 - [The baseline, and the first deadline violations](baseline.md)
+- [The CPU time of busy towers](busy-tower-cost.md)
 - [Judging a canary](canary.md)
 - [Calibrating `cellcascade plan`](capacity-plan.md)
 - [What the chaos and soak scenarios found](chaos-and-soak.md)
@@ -20,6 +21,7 @@ Each entry has a problem, the options that were tried, and their figures at that
 - [Clients and generations with different schemas](client-schemas.md)
 - [Coarse rows in place of fallbacks](coarse-rows.md)
 - [Committing a generation](core-commit.md)
+- [The lease and the commits under the hubs' load](core-event-loop.md)
 - [The core under a whole fleet's calls](core-load.md)
 - [Losing every core disk](core-loss.md)
 - [A core that 9,000 towers do not saturate](core-scale.md)
@@ -27,9 +29,12 @@ Each entry has a problem, the options that were tried, and their figures at that
 - [A restarted hub with 600 towers](crowded-hub.md)
 - [The decision log and outcomes by ID](decision-log.md)
 - [Delta codec: rotated signs without error feedback](delta-codec.md)
+- [One slow hub machine set the pace of all deltas](delta-latency.md)
 - [Replicating deltas without a leader](delta-replication.md)
+- [Why dense models missed their deadline](dense-misses.md)
 - [Serving dense models](dense-models.md)
 - [A destroyed hub site lost its acknowledged deltas](destroyed-hub-deltas.md)
+- [From a fold's commit until it is final](fold-finalization.md)
 - [A destroyed hub's delta outlived the weights of its lineage](lineage-tips.md)
 - [Canaries download first](download-scheduling.md)
 - [Figures of earlier commits](earlier-figures.md)
@@ -92,7 +97,9 @@ Each entry has a problem, the options that were tried, and their figures at that
 - [Misses around releases](release-bursts.md)
 - [From release to the last tower](release-propagation.md)
 - [Release trials](release-trials.md)
+- [No step of a rollback waits for one machine](rollback-latency.md)
 - [Waves, holds and shadow runs](rollouts.md)
+- [A round of 60,000 deltas](round-cost.md)
 - [Compact escalated rows](row-encoding.md)
 - [Schemas](schemas.md)
 - [CPU cost of the decision path](serving-efficiency.md)

@@ -34,6 +34,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [The chaos scenario published a model that the core had to refuse](chaos-import-ignores-drift.md)
 - [A chaos run that misses `rollback_count`](chaos-rollback-count.md)
 - [An unreadable blob on the leader stopped all rounds](child-hides-unreadable-blob.md)
+- [Child processes wrote tracebacks into the JSON log](child-process-logs-traceback.md)
 - [A class that the tower model cannot predict broke the class-order check](class-order-beside-an-unpredictable-class.md)
 - [Failed requests and HTTP fallbacks were not counted](client-failures-not-counted.md)
 - [Clients could delete a tower's watermark](clients-can-delete-watermark.md)
@@ -50,6 +51,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [Nodes confirmed settings that they did not apply](confirmed-settings-not-applied.md)
 - [A copied hub file cut off a tower that was moved while it was offline](copied-file-drops-moving-tower.md)
 - [`certificate_not_installed` stayed after the credentials were copied](copied-key-keeps-condition.md)
+- [Copies concentrated a tower's rows on one worker](copies-break-rotation.md)
 - [The core evaluated imports and small rounds in its own process](core-evaluates-models-in-process.md)
 - [A rebuilt hub contradicted verdicts that the core recalled](core-recalls-lost-verdicts.md)
 - [Costs of 128 classes took eight times the reported CPU](costs-of-many-classes-overload-tower.md)
@@ -101,6 +103,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [The fallback to a missed rollback kept a tower from a target that fitted](fallback-blocks-target.md)
 - [A rebooted full tower activated a rolled-back generation that it had never run](fallback-serves-rolled-back.md)
 - [An export that was no better than a constant was served](faulty-export-served.md)
+- [The faulty forest was served if it was exported without ZipMap](faulty-forest-without-zipmap-served.md)
 - [Naming the classes dropped their action costs](first-class-names-drop-costs.md)
 - [The first import was not validated](first-import-not-validated.md)
 - [The first tower with traffic could fail a trial alone](first-tower-fails-trial-alone.md)
@@ -160,6 +163,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [After an upgrade from 0.2, a recovery dropped the only generations with some deltas](inexact-ledger-drops-deltas.md)
 - [int8 changed 40% of the actions while `publish` reported none](int8-chosen-without-evidence.md)
 - [One row ended the process that evaluated it](integer-division-ends-process.md)
+- [An interrupted push permitted a forced move](interrupted-push-permits-forced-move.md)
 - [An interrupted rotation left certificates that `revoke` did not know](interrupted-rotation-hides-certificates.md)
 - [A site that reached only the witness kept the lead](isolated-site-keeps-the-lead.md)
 - [After a jump of numbers, hubs took new deltas for old ones](jump-counts-as-delta-age.md)
@@ -192,6 +196,9 @@ Each note gives a bug's cause, and the cost of its fix.
 - [After a core loss, trusted rows were read in their old order](lost-trusted-schema-misorders-rows.md)
 - [A recovering core read manifests without pacing](manifest-reads-not-paced.md)
 - [A classifier with 128 classes was refused as random](many-classes-refused.md)
+- [A mask in or before the last layer was lost](mask-before-last-layer-lost.md)
+- [A mask was lost in a mean that a matrix product computes](mask-lost-in-matrix-product.md)
+- [The nodes for masks kept a model off the GPU](mask-nodes-refused-on-gpu.md)
 - [A masked class was chosen](masked-class-chosen.md)
 - [A logit mask of -1e9 disabled verification](masked-class-disables-verification.md)
 - [Models that mask classes with -inf never escalated](masked-logits-never-escalate.md)
@@ -209,6 +216,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A witness whose etcd could not start kept both sites without a quorum](nearly-full-witness-blocks-quorum.md)
 - [One datagram ended a hub worker](nested-escalation-ends-worker.md)
 - [Two documented procedures left the fleet stuck](new-deployment-on-old-disks.md)
+- [A new fleet without one hub machine could add no tower](new-fleet-adds-no-tower.md)
 - [No machine took over submission in a hub that reached only the follower](no-takeover-through-follower.md)
 - [One generation number got two contents](number-issued-twice.md)
 - [Integer labels were read as class names](object-labels-read-as-names.md)
@@ -222,6 +230,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [During an upgrade, one link down stopped all commits](old-site-without-link-to-raft-leader.md)
 - [A recovery made a generation of release 0.2 a tip, and learning stopped](old-tip-stops-learning.md)
 - [An older command undid a later, confirmed one](older-command-undid-a-later-one.md)
+- [A recovery could erase a suspicion with an older refutation](older-refutation-erases-suspicion.md)
 - [One decision type's model failed the other's requests and dropped its outcomes](one-head-fails-the-other.md)
 - [One of two towers could hide a worse import](one-of-two-towers-hides-worse-import.md)
 - [One of two towers could pass a bad hub model](one-of-two-towers-passes-bad-hub-model.md)
@@ -318,6 +327,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A retried `rollback` went back two imports](retried-rollback-went-back-twice.md)
 - [A repeated recovery attempt hid the error of the last one](retry-hides-recovery-error.md)
 - [A hub kept reading a healthy site through the other one](returned-site-read-through-relay.md)
+- [A tower that returned from an outage moved to its standby](returning-tower-moves-to-its-standby.md)
 - [`revoke` missed certificates that only another copy of the directory had issued](revoke-misses-unrecorded-certificates.md)
 - [Revoked or removed keys still worked](revoked-keys-still-work.md)
 - [A revoked operator's queued import was released](revoked-operator-import-commits.md)
@@ -331,6 +341,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [Four seconds of outlying rows stopped a tower's escalations](row-size-estimate-stops-escalations.md)
 - [Rows files were misread without an error](rows-file-misread.md)
 - [A safetensors tower model read the first input instead of its own](safetensors-tower-reads-wrong-input.md)
+- [A saturated leader lost its towers, and then its lease](saturated-leader-loses-its-towers.md)
 - [`delta show` said `saved` for a delta with one copy](saved-without-copy.md)
 - [A large schema disconnected every native client](schema-exceeds-frame.md)
 - [Screening refused healthy deltas after drift](screening-refuses-drift.md)
@@ -342,12 +353,14 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A sigmoid, a reshape or an ensemble hid a mask](sigmoid-hides-mask.md)
 - [The simulated operator never deleted an unreadable delta on a hub](simulated-operator-keeps-unreadable-delta.md)
 - [The simulation's checker raised KeyError for an archived branch](simulation-reads-archive-before-state.md)
+- [The outage of one site multiplied the reports of the other](site-outage-multiplies-reports.md)
 - [A tower that escalated downloaded at 4% of its link if its uplink delivered packets in bursts](slotted-uplink-slows-download.md)
 - [`delta show` never answered once the search of the archive took over 3 s](slow-archive-search-never-answers.md)
 - [A slow HTTP client prolonged a restart](slow-client-prolongs-restart.md)
 - [On a core link far below its budget, a hub's download stopped advancing](slow-core-link-repeats-download.md)
 - [A hub model that missed most deadlines stayed released](slow-hub-model-passes-on-votes.md)
 - [Slow JSON numbers delayed other clients](slow-json-numbers-delay-others.md)
+- [One slow hub machine delayed rollbacks, downloads and deltas](slow-machine-delays-rollback.md)
 - [Reading a large model back blocked rollbacks for 53 minutes (open for one hub)](slow-read-back-blocks-rollback.md)
 - [On a slow core-to-core link, `rollback` failed and committed afterwards](slow-rollback-fails-and-commits.md)
 - [The slowest hub's budget limited every read-back](slowest-hub-limits-read-back.md)
@@ -423,3 +436,4 @@ Each note gives a bug's cause, and the cost of its fix.
 - [Service that stays poor after an overload](worker-drops-count-as-link-loss.md)
 - [A lack of resources on a hub machine counted against a model or lost answers](worker-resource-limits.md)
 - [Workers kept retrying a rejected canary](workers-retry-a-rejected-canary.md)
+- [Two hub workers shared one CPU](workers-share-one-cpu.md)

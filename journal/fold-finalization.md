@@ -42,6 +42,17 @@ Two alternating runs of four folds each, with real processes. The later code als
 
 Single runs at other times had 0.8 to 1.2 s and 1.3 to 1.6 s. The two processes of the simulated hubs were about 85% busy throughout, so they set these times, and the harness cannot show the target of 1 s.
 
+One run of 9,000 real towers before and one after, with the incidents and all other changes of this release:
+
+| Commit to final | Before, 14 folds | After, 16 folds |
+| --- | --- | --- |
+| Shortest, median, longest | 1.6, 5.2, 19.5 s | 1.2, 2.2, 6.7 s |
+| With a hub and a site down | 6.7 and 11.0 s | 2.3 and 3.2 s |
+
+**The target of 1 s is missed.** The median machine learned the head after about 0.45 s. The rest was not split, because a hub logs no event when it stores a generation.
+The 6.7 s were the second fold of a group, whose hubs outlasted the hold for an unknown reason. Two profile windows still had 0.9 and 1.8 s for the salts:
+a large fleet in which fewer than 50 canaries can be busy still tries all 64.
+
 ## What stands in the way
 
 - **Bytes.** The sites send each hub the whole ledger and the receipt: 96 MB for 60 hubs, where the limit counts 18. A ledger has no patch.

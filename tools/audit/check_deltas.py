@@ -160,6 +160,19 @@ def check_weights(history: History) -> Iterator[str]:
             yield f"generation {number} differs from the fold of its receipt by {np.abs(actual - expected).max():.2g}"
 
 
+def list_grouped_folds(history: History) -> set[int]:
+    """Return the generations that add no age. A group has only folds of different lineages that no tower has run."""
+    served = {event["generation"] for event in history.events["generation_activated"]}
+    grouped = set()
+    for number, generation in history.generations.items():
+        if 0 < generation.group_start < number:
+            numbers = range(generation.group_start, number + 1)
+            members = (item for key, item in history.generations.items() if key in numbers and key not in served)
+            if len({item.lineage for item in members if item.kind == "learned"}) == len(numbers):
+                grouped.add(number)
+    return grouped
+
+
 def check_staleness(history: History) -> Iterator[str]:
     accepted_ids = list_folds(history).keys() | history.group_events("delta_acknowledged", "delta_id").keys()
     admissions = history.group_events("delta_admitted", "delta_id")
@@ -170,7 +183,7 @@ def check_staleness(history: History) -> Iterator[str]:
 
     chain = set(history.list_final_chain())
     numbers = chain | {event["generation"] for event in history.events["head_learned"]}
-    grouped = {number for number, generation in history.generations.items() if generation.group_start}
+    grouped = list_grouped_folds(history)
 
     def count_generations(base: int, head: float) -> float:
         """Numbers that the core skipped between two generations of the final chain are not generations."""

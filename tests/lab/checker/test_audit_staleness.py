@@ -60,3 +60,20 @@ def build_history(base, head, parent):
 )
 def test_audit_counts_generations_on_both_sides_of_a_jump(check_deltas, base, head, parent, is_stale):
     assert len(list(check_deltas.check_staleness(build_history(base, head, parent)))) == is_stale
+
+
+@pytest.mark.parametrize(
+    ("lineages", "kind", "served_number", "is_stale"),
+    [
+        ((1, 2), "learned", 6, False),
+        pytest.param((1, 1), "learned", 6, True, id="one_lineage"),
+        pytest.param((1, 2), "learned", 5, True, id="served_fold"),
+        pytest.param((1, 2), "import", 6, True, id="imports"),
+    ],
+)
+def test_audit_verifies_the_group_that_a_manifest_claims(check_deltas, lineages, kind, served_number, is_stale):
+    history = build_history(2, 6, 6)
+    for number, lineage in enumerate(lineages, 4):
+        vars(history.generations[number]).update(kind=kind, lineage=lineage, group_start=4 * (number > 4))
+    history.events["generation_activated"] = [{"node": "t0", "generation": served_number, "time_s": 0}]
+    assert len(list(check_deltas.check_staleness(history))) == is_stale

@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from cellcascade.admin.backup import restore_backup, write_backup
+from cellcascade.core.policy.state import STATE_FORMAT_VERSION
+from cellcascade.core.recovery.archived_ledgers import MARKER_FILE
 from cellcascade.core.store.ledger import decode_ledger
 from cellcascade.generation.signing import sign_record
 from cellcascade.lab.simulation.daemons import KEYRING, run_simulated_hub
@@ -237,6 +239,31 @@ async def test_fold_of_a_removed_hub_waits_for_its_backup_after_the_loss_of_the_
     await wait_until(lambda: not has_deltas(core), timeout_s=200)
     assert list_containing_weights(core, delta) == {2}
     assert list_folding_generations(core, delta) == list_folding_generations(core, only_copy) == [2]
+
+
+@pytest.mark.parametrize("is_archive_lost", [False, True])
+@run_on_core(run_simulated_hub, hub_ids=TWO_HUBS)
+async def test_upgrade_during_a_read_back_waits_only_for_a_lost_archive(core, is_archive_lost):
+    delta, only_copy = await fold_at_other_hub(core)
+    for site_id in core.network.fleet.site_ids:
+        del core.nodes[site_id].archive.files[MARKER_FILE]  # Release 0.5.0 does not write it.
+    await lose_core_and_other_hub(core)
+    await check_delta_is_held(core, delta)
+    for site_id in core.network.fleet.site_ids:
+        core.nodes[site_id].process.kill()
+    if is_archive_lost:
+        erase_archives(core)
+
+    with mock.patch("cellcascade.core.store.archiver.STATE_FORMAT_VERSION", STATE_FORMAT_VERSION + 1):
+        for site_id in core.network.fleet.site_ids:
+            core.nodes[site_id].restart()
+        await asyncio.sleep(60)
+
+    if is_archive_lost:
+        await check_delta_is_held(core, delta)
+    else:
+        await wait_until(lambda: not has_deltas(core), timeout_s=200)
+        assert list_folding_generations(core, delta) == list_folding_generations(core, only_copy) == [2]
 
 
 @pytest.mark.parametrize(

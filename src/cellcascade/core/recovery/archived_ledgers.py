@@ -19,6 +19,7 @@ from cellcascade.core.store.archive_reader import (
     list_archived_files,
     read_archived_manifest,
 )
+from cellcascade.core.store.archiver import UPGRADE_MARKER_FILE
 from cellcascade.core.store.ledger import Ledger, decode_ledger
 from cellcascade.core.store.replica import Replica
 from cellcascade.core.store.snapshot import Snapshot
@@ -50,7 +51,7 @@ class LastFolds(msgspec.Struct, frozen=True):
     numbers: list[int]
     """The folds in the site's archive, from the requested number on, that no other one extends."""
     has_marker: bool | None
-    """Whether the archive has MARKER_FILE; None if the site runs without an archive."""
+    """Whether the archive has MARKER_FILE or UPGRADE_MARKER_FILE; None if the site runs without an archive."""
 
 
 LIST_LAST_FOLDS = Method("core.archived_last_folds.v1", int, LastFolds, (Role.CORE,))
@@ -149,8 +150,10 @@ class ArchivedLedgers:
         return LastFolds(list(await self._read_own_folds(min_number)), has_marker)
 
     async def _read_marker(self) -> bool | None:
-        archive = self._context.archive
-        return await asyncio.to_thread(archive.get_size, MARKER_FILE) is not None if archive else None
+        if not (archive := self._context.archive):
+            return None
+        names = MARKER_FILE, UPGRADE_MARKER_FILE
+        return await asyncio.to_thread(any, (archive.get_size(name) is not None for name in names))
 
     async def mark_archive(self) -> None:
         """Write MARKER_FILE, and the marks that release 0.5.0 has written only at the leading site, or has lost."""
@@ -158,7 +161,7 @@ class ArchivedLedgers:
         head = snapshot.state.release.head
         if not (archive and snapshot.is_current and head != self._marked_head) or snapshot.state.get_read_back():
             return
-        has_marker = await self._read_marker()
+        has_marker = await asyncio.to_thread(archive.get_size, MARKER_FILE) is not None
         if commands.has_unnamed_tips(snapshot.state.release) and not has_marker:
             folds, snapshot = await self._read_own_folds(0), self._replica.snapshot
             if not snapshot.is_current or snapshot.state.get_read_back():

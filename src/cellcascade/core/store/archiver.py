@@ -7,6 +7,7 @@ from functools import partial
 
 import msgspec
 
+from cellcascade.core.policy.state import STATE_FORMAT_VERSION
 from cellcascade.core.polling import repeat_step
 from cellcascade.core.store.replicated_blobs import ReplicatedBlobs, list_audit_blobs, list_generation_blobs
 from cellcascade.core.store.snapshot import Snapshot
@@ -21,6 +22,8 @@ from cellcascade.storage.record_file import read_record, write_record
 
 QUEUE_DIRECTORY = "unarchived"
 """The manifests that the archive has refused. After a restart, the state may no longer list them."""
+UPGRADE_MARKER_FILE = "in-use-before-upgrade"
+"""In an archive that had manifests at the site's upgrade. Releases up to 0.5.0 did not write `in-use`."""
 MIN_FREE_BYTES = 1 << 30
 MIN_FREE_DAY_COUNT = 30
 DAY_S = 86400.0
@@ -54,6 +57,8 @@ class Archiver:
         """By the file name of the manifest in the archive."""
         self._listed_names: set[str] = set()
         self._retained_numbers: set[int] = set()
+        self._is_upgrade_unmarked = False
+        """Whether this process has started with an earlier release's state, and has yet to examine the archive."""
         self._written_bytes = 0
         """Since `_checked_s`."""
         self._checked_s = -math.inf
@@ -71,6 +76,7 @@ class Archiver:
             return []
         signed_manifests = {_format_name(snapshot, number): item for number, item in snapshot.signed_manifests.items()}
         if not self._listed_names:
+            self._is_upgrade_unmarked = snapshot.state.format_version < STATE_FORMAT_VERSION
             self.unreadable_names = set(await asyncio.to_thread(self._context.disk.list_files, QUEUE_DIRECTORY))
             await self._load_queue()
         # A generation that was incomplete when it expired can be retained again, for example by a restore.
@@ -135,6 +141,9 @@ class Archiver:
 
         A receipt or patch that no repair will fetch does not delay the manifest, because a rollback needs neither.
         """
+        if self._is_upgrade_unmarked and archive.disk.list_files("manifests"):  # This process has not written them.
+            archive.disk.write_file(UPGRADE_MARKER_FILE, b"")
+        self._is_upgrade_unmarked = False
         local, manifest = self._blobs.local, msgspec.msgpack.decode(signed.body, type=Manifest)
         refs, audit_refs = list_generation_blobs(local, manifest), list_audit_blobs(manifest)
         missing = {ref for ref in refs if not local.has_blob(ref)}

@@ -12,6 +12,8 @@ Single runs on different hosts suggested four regressions. Each was measured aga
 | `memory_bound_overload` recovers worse | Not confirmed |
 | LiteRT is 10 to 20% slower without VNNI | At most 6%, and only from 24 rows |
 
+[idle-towers.md](idle-towers.md) has a fifth, which was found later.
+
 ## Towers
 
 | Tower cores | 0.4.3 | Before the change |

@@ -91,6 +91,19 @@ def test_rollback_at_the_moment_of_a_loss_arrives_within_5_s(lost_ids, seed):
     run_with_standby(check_rollback, seed)
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("load_delay_s", "expected_parents"), [(2.5, []), (60, ["new"])])
+def test_home_hub_that_has_the_core_gets_three_polls_for_a_rollback(load_delay_s, expected_parents, seed):
+    async def check_rollback(cluster):
+        await cluster.advance_generations(1)
+        await asyncio.sleep(10)
+        cluster.load_delays_s.update(dict.fromkeys(HOME_IDS, load_delay_s))
+        await cluster.wait_for_towers(cluster.core.roll_back(1), 10)
+        assert list_parents(cluster) == expected_parents
+
+    run_with_standby(check_rollback, seed)
+
+
 @use_standby
 async def test_home_hub_that_has_lost_the_core_stays_the_parent_except_for_a_rollback(cluster):
     await cluster.advance_generations(1)

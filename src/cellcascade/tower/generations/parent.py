@@ -13,6 +13,9 @@ from cellcascade.generation.messages import ACTIVATION_QUORUM, HubStatus
 FAILOVER_POLL_COUNT = 1
 RETURN_POLL_COUNT = 10
 """The number of poll intervals for which a reason for the standby must be present, and then absent."""
+LACKING_POLL_COUNT = 3
+"""Replaces FAILOVER_POLL_COUNT if the home hub lacks a generation but has the core. A new guest needs longer for it."""
+LACKING_REASON = "the home hub lacks generation"
 SLOW_MARGIN_S = 0.25
 """A machine is slow if it answers polls this much later than the fastest machine of its hub."""
 DELAY_DECAY_FACTOR = 0.5
@@ -101,6 +104,8 @@ class ParentSelector:
             return
         self._contradicted_since_s = min(self._contradicted_since_s, now_s)
         poll_count = FAILOVER_POLL_COUNT if reason else RETURN_POLL_COUNT
+        if reason and reason.startswith(LACKING_REASON) and self.home.has_core_contact(settings):
+            poll_count = LACKING_POLL_COUNT
         if now_s >= self._contradicted_since_s + 0.9 * poll_count * settings.poll_interval_s:
             self.reason, self._contradicted_since_s = reason, math.inf
 
@@ -118,5 +123,5 @@ class ParentSelector:
         if has_refused or (needs_two_machines and not home.can_record()):
             return "the home hub cannot record an activation"
         if home.get_newest_ready() < standby.status.urgent_generation <= standby.get_newest_ready():
-            return f"the home hub lacks generation {standby.status.urgent_generation}"
+            return f"{LACKING_REASON} {standby.status.urgent_generation}"
         return None

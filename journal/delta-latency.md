@@ -29,6 +29,9 @@ On daemons, in the runs of [rollback-latency.md](rollback-latency.md#on-daemons)
 | --- | --- | --- |
 | Sealed to acknowledged | 1.15, 2.16, 4.00; 1.07, 1.94, 3.18; 1.41, 2.81, 3.90 | 0.52, 1.61, 1.85; 0.63, 1.74, 1.95; 0.60, 1.93, 3.29 |
 
+The next full run did not improve: half and 99% of the small deltas took 0.46 and 13.2 s, against 0.32 and 8.1 s, and 5,000 uploads met the limit. Its hub hosts had 7.5% steal time against 1.8%,
+so that often no machine of a hub was fast.
+
 ## What stands in the way
 
 - Admission still reads both live peers, because staleness counts from the newest generation that any of them knows. A third of the towers also upload to the slow machine itself.

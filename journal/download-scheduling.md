@@ -55,5 +55,9 @@ The first chunk from such a machine, and each later trial of it, cost 15 to 40 s
 
 Waiting for later chunks fails because the slow call holds them up too. A timer cannot tell a slow machine from a fade, so a chunk is cancelled only once, and only one machine's chunks at a time. The last row is the cost.
 
-**Not fixed.** The last towers of that run, at 141 s, ran on a host with 30% steal time. Stopping a tower for half of the time costs only 36 s in virtual time, but 30 ms of jitter on its link costs
+A second full run with this change was slower: the last tower needed 217 s instead of 158. Its hosts had over three times the steal time, and at the slowest hubs all three machines had 4 to 17%.
+Canaries whose hosts had 4 to 10% needed a median of 32 s, against 29 to 30 s before. The logs do not record cancellations, so they cannot exclude this change as a part of the cause. In virtual time,
+it costs nothing when all machines stop for 120 of every 200 ms (62 s), and 5 to 9% when all machines or the tower stop for about 1 s of every 4.
+
+**Not fixed.** The last towers of the first run ran on a host with 30% steal time. Stopping a tower for half of the time costs only 36 s in virtual time, but 30 ms of jitter on its link costs
 64 to 96 s (65 to 91 without the cancellation, and 52 to 76 on an earlier commit; at 8 and 16 ms the medians of all three are equal), and both together over 150 s. The probable cause is that the link model takes jitter for a queue, and slows transfers to protect escalations.

@@ -60,6 +60,21 @@ Steal time was under 0.3%, and the CPUs peaked at 76 to 98%. The new version als
 In one more run, with learning, four rollbacks reached the last tower after 1.1 to 2.2 s. A fifth, to an older generation that towers probably had to read
 from their disks or download, took 6.3 s while tests competed for the CPUs. That run had 8 late fallbacks, and no other violation.
 
+## At full size
+
+A second run of 9,000 towers had these changes, and slower hosts: 6.2% steal time on the towers' against 1.7%, and up to 22% on the hubs'. Seconds from the commit:
+
+| | Before | After |
+| --- | --- | --- |
+| Hub machines serve it: half, 90% | 0.54, 1.02 | 0.40, 0.70 |
+| Towers: half, 90%, last | 1.20, 1.96, 11.69 | 1.27, 1.97, **8.15** |
+| The 7,814 towers that kept their parent | | 1.27, 1.89, 4.47 |
+| The 111 that changed to their standby | | 7.61, 7.93, 8.15 |
+
+Those 111 changed after 1.2 to 2.8 s, although every hub machine served the rollback within 1.6 s. A new guest then needed 6 s more, probably because it has only 3 kB/s for the manifest.
+So a home hub that has the core now gets three poll intervals instead of one. That costs 2 s if it really cannot serve the rollback. **This last change has not run at full size.**
+A later, automatic rollback of that run took up to 8.6 s at one hub of 300 towers without any change of parent; that was not traced.
+
 ## What remains
 
 | Wait | Why it stays |

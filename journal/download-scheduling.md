@@ -60,4 +60,15 @@ Canaries whose hosts had 4 to 10% needed a median of 32 s, against 29 to 30 s be
 it costs nothing when all machines stop for 120 of every 200 ms (62 s), and 5 to 9% when all machines or the tower stop for about 1 s of every 4.
 
 **Not fixed.** The last towers of the first run ran on a host with 30% steal time. Stopping a tower for half of the time costs only 36 s in virtual time, but 30 ms of jitter on its link costs
-64 to 96 s (65 to 91 without the cancellation, and 52 to 76 on an earlier commit; at 8 and 16 ms the medians of all three are equal), and both together over 150 s. The probable cause is that the link model takes jitter for a queue, and slows transfers to protect escalations.
+64 to 96 s (65 to 91 without the cancellation, and 52 to 76 on an earlier commit; at 8 and 16 ms the medians of all three are equal), and both together over 150 s.
+A trace shows the cause: the link model takes late responses for a queue, and its rate estimate falls from 250 to 40 to 80 kB/s. Pauses for stalls and pings take only a tenth of the time.
+Three changes of the estimator, each only above a jitter bound of 20 ms, ran on six towers with a round trip of 6 ms and 30 ms of jitter:
+
+| | Half and last, s | Escalations on time, in three runs |
+| --- | --- | --- |
+| Unchanged (chosen) | 40, 49 | 86, 83, 86% |
+| Four times the drift gain | 28, 29 | 81, 77, 78% |
+| A quarter of each correction | 30, 32 | 77, 83, 80% |
+| No regression term | 44, 45 | 83, 86, 84% |
+
+Both faster variants cost escalations during the download, and those have priority over sync.

@@ -18,7 +18,7 @@ async def send_offer(core, offer):
     return await core.nodes["m0"].call_method(await core.get_leader_id(), OFFER_BATCH, offer)
 
 
-@pytest.mark.parametrize("fault", ["restart", "loss of the leader"])
+@pytest.mark.parametrize("fault", ["restart", "loss of the leader", "loss of each site in turn"])
 @run_on_core()
 async def test_refusal_outlasts_the_process_that_received_it(core, fault):
     await send_offer(core, BatchOffer([], [REFUSAL]))
@@ -28,7 +28,14 @@ async def test_refusal_outlasts_the_process_that_received_it(core, fault):
             core.nodes[site_id].restart()
     else:
         await asyncio.sleep(5)
-        core.nodes[await core.get_leader_id()].power_off()
+        leader_id = await core.get_leader_id()
+        if fault == "loss of each site in turn":
+            (follower_id,) = set(core.network.fleet.site_ids) - {leader_id}
+            core.nodes[follower_id].power_off()
+            core.nodes[follower_id].disk.restore_files({})
+            core.nodes[follower_id].restart()
+            await asyncio.sleep(30)
+        core.nodes[leader_id].power_off()
     await asyncio.sleep(30)
 
     assert (await send_offer(core, BatchOffer([REFUSAL.id, build_delta(1).id]))).refusals == [REFUSAL]

@@ -20,6 +20,7 @@ FILE_NAME = "outlier-refusals"
 MAX_REFUSAL_COUNT = 40_000
 """Overflow drops the oldest. A delta is stale after four generations, so this covers 10,000 faulty towers."""
 STORE_REFUSALS = Method("core.outlier_refusals.v1", list[DeltaId], Empty, (Role.CORE,))
+"""An empty list asks for all of the callee's refusals. A site sends it at its start, because its disk may be new."""
 
 
 class OutlierRefusals:
@@ -30,6 +31,7 @@ class OutlierRefusals:
         """Oldest first; None until the file has been read."""
         self._unsent_ids: dict[DeltaId, None] = {}
         """Those that the other site has not confirmed to this process."""
+        self._has_requested_copy = False
         self._lock = asyncio.Lock()
         router.add_handler(STORE_REFUSALS, self._handle_copy)
 
@@ -64,13 +66,17 @@ class OutlierRefusals:
 
     async def _handle_copy(self, peer: Peer, delta_ids: list[DeltaId]) -> Empty:
         await self._add_ids(delta_ids)
+        if not delta_ids:
+            self._unsent_ids = dict(self._stored_ids or {})
         return Empty()
 
     async def _copy_to_other_site(self) -> None:
         await self._add_ids([])
-        if delta_ids := list(itertools.islice(self._unsent_ids, MAX_OFFER_COUNT)):
+        delta_ids = list(itertools.islice(self._unsent_ids, MAX_OFFER_COUNT)) if self._has_requested_copy else []
+        if delta_ids or not self._has_requested_copy:
             with contextlib.suppress(CallError):  # The other site is down, or runs release 0.5.0.
                 for site_id in set(self._context.fleet.site_ids) - {self._context.node_id}:
                     await self._transport.call_method(site_id, STORE_REFUSALS, delta_ids)
+                self._has_requested_copy = True
                 for delta_id in delta_ids:
                     self._unsent_ids.pop(delta_id, None)

@@ -49,6 +49,7 @@ def test_first_publish_deletes_the_marker_at_its_commit(tmp_path, monkeypatch, c
     client = mock.AsyncMock(publish_models=fail_to_publish, **{"find_released_manifest.return_value": None})
     monkeypatch.setattr(fleet, "load_fleet", lambda path: build_fleet())
     monkeypatch.setattr(models, "call_core", lambda path, credentials, operation: asyncio.run(operation(client)))
+    monkeypatch.setattr(models, "read_deployment_id", lambda path, credentials: "deployment")
     sources = write_graph(tmp_path, "(float[N,2] x) => (float[N,2] handoff) {handoff = Neg(x)}")
     (marker := tmp_path / UNPUBLISHED_FILE).touch()
 

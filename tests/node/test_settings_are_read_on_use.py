@@ -10,6 +10,7 @@ ROOT = Path(cellcascade.__file__).parent
 SETTING = re.compile(r"fleet\.(links|learning|deltas|release|distribution|telemetry|workers)\.\w+|\.chunk_bytes")
 PERMITTED_USES = {
     ("link/relay.py", ".chunk_bytes"),  # It is created for each attempt.
+    ("tower/generations/machine_source.py", ".chunk_bytes"),  # It is created for each download.
 }
 
 

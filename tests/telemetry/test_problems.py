@@ -40,5 +40,5 @@ def test_figures_of_a_hub_in_an_outage_and_of_unread_state_are_unknown():
     hub, towers = document["fleet"]["hubs"][0], document["fleet"]["hubs"][0]["towers"]
     figures = {hub["access_budget_ratio"], hub["core_budget_ratio"], document["core"]["queued_delta_count"]}
     assert figures | {towers["max_budget_ratio"], towers["outbox_deltas"], towers["traffic"]["link_mbps"]} == {None}
-    samples = [item for item in list_hub_samples(summary.hubs[0], HubTotals(), 1) if "budget_ratio" in item[0]]
-    assert len(samples) == 3 and all(math.isnan(item[1]) for item in samples)
+    samples = [item for item in list_hub_samples(summary.hubs[0], HubTotals(), 1) if "budget_ratio" in item.key]
+    assert len(samples) == 3 and all(math.isnan(item.value) for item in samples)

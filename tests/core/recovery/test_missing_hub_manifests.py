@@ -108,3 +108,16 @@ async def test_older_release_of_a_peer_is_served_but_does_not_replace_one_that_l
     disconnect_machines(core, [])
     await core.client.set_paused(False)
     assert node.disk.files["release"] != expected and "manifests/3" in node.disk.files
+
+
+@pytest.mark.parametrize("outage_s", [30, 30.5, 31, 31.5, 32, 32.5])
+@run_on_core(run_simulated_hub)
+async def test_command_is_confirmed_directly_after_the_hubs_return(core, outage_s):
+    await asyncio.sleep(5)
+    disconnect_machines(core, MACHINE_IDS)
+    await asyncio.sleep(outage_s)
+
+    disconnect_machines(core, [])
+    await core.client.set_paused(True)
+
+    assert core.get_snapshot().state.paused

@@ -92,6 +92,12 @@ class QuorumClient:
     def refresh_answer(self, machine_id: str) -> None:
         self._changed_ids.add(machine_id)
 
+    def call_silent_machines(self) -> None:
+        """Do not wait for the timeouts of their pending calls, which may be from before their return."""
+        for machine_id in self._context.fleet.machines_by_id:
+            if machine_id not in self.answers:
+                self._start_call(machine_id, StoreRequest(self._records))
+
     def get_coverage(self) -> Coverage:
         return Coverage(self._context.fleet, self.answers)
 

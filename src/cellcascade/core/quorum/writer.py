@@ -263,6 +263,8 @@ class QuorumWriter:
             return self.is_release_stored(state)
 
         self._leadership.check_can_commit()
+        if self._is_blocked():
+            self._client.call_silent_machines()
         await self.progress_changed.wait_until(is_stored, CONFIRMATION_HOLD_S)
         state = (await self._replica.read_snapshot()).state
         self._leadership.check_can_commit()

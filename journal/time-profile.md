@@ -158,3 +158,8 @@ The limits are those of the first table. Half the load's time ran a model of 4 M
 
 **Answer:** all 113,333 acknowledged deltas were folded exactly once, and the checker recomputed each generation from them. The last fold was final 63 s after the load's end, which is just over two
 periods. There was no wrong label, generation or budget. 42,554 of 133 million decisions were late fallbacks. The lost hub's towers had 99.76% on time from 1 s after the loss.
+
+### After them
+
+The second run, at `c566b1cb`, had four times the steal time, and left two questions that only another run can answer. Was its import slower because of the machines or of the changes? And does the rollback
+reach the last tower in 5 s, now that towers wait longer for a home hub that has the core?

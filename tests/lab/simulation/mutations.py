@@ -309,14 +309,16 @@ VIOLATED_PROMISES = {
     remove_generation_pin: "generation_match",
 }
 CATCHING_SEEDS = {
-    remove_recovery_after_reboot: 3,
-    remove_resumed_waves: 1,
+    remove_resumed_waves: 2,
     remove_branch_retention: 14,
-    remove_revocation_confirmation: 1,
+    remove_ledger_transfer: 1,
+    remove_revocation_confirmation: 5,
     remove_refill: 2,
-    remove_unmerged_releases: 4,
-    remove_stored_hub_set: 15,
+    remove_unmerged_releases: 5,
+    remove_stored_hub_set: 4,
+    remove_final_folds: 2,
     remove_guest_registry: 2,
-    remove_move_record: 13,
+    remove_move_record: 3,
+    remove_catch_up: 1,
 }
 """The seed to try first, if not 0. Any change of timing can outdate it, and the test then searches."""

@@ -36,12 +36,18 @@ class OrderedLink(Transport):
         return self._call_counts
 
 
-def test_a_machine_is_skipped_only_while_it_is_slow():
+@pytest.mark.parametrize(
+    ("slow_time_s", "chunk_count", "expected_count", "max_delay_s"), [(0.8, 30, 1, 0.5), (2.0, 60, 0, 1.8)]
+)
+def test_a_machine_is_skipped_only_while_it_is_slow(slow_time_s, chunk_count, expected_count, max_delay_s):
+    """A call of 2 s is cancelled after 0.9 s, so `max_delay_s` bounds the number of attempts."""
+
     async def run_downloads():
         source = MachineSource(link := OrderedLink(), "abc", set(), rate_bytes_per_s=30)
         assert await link.download_chunks(source, 60) == dict.fromkeys("abc", 20)
-        link.chunk_times_s["a"] = 0.8
-        assert (await link.download_chunks(source, 30))["a"] == 1
+        link.chunk_times_s["a"] = slow_time_s
+        async with asyncio.timeout(0.3 * chunk_count + max_delay_s + 0.01):
+            assert (await link.download_chunks(source, chunk_count))["a"] == expected_count
         link.chunk_times_s["a"] = 0.3
         await link.download_chunks(source, 180)
         assert await link.download_chunks(source, 60) == dict.fromkeys("abc", 20)

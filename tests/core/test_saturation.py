@@ -31,6 +31,7 @@ from cellcascade.generation.messages import POLL_CORE, WATCH_CORE
 from cellcascade.generation.operator_messages import GET_STATUS, ROLL_BACK, CoreStatus
 from cellcascade.generation.quorum import STORE_RECORDS, Answer, StoreRequest
 from cellcascade.generation.registry_messages import READ_REGISTRY, RegistryStatus
+from cellcascade.generation.waiting import cancel_tasks
 from cellcascade.hub.generations.registry_client import RegistryClient
 from cellcascade.hub.generations.state import HubGenerationState
 from cellcascade.lab.bench.core import build_fleet
@@ -157,6 +158,31 @@ async def test_cancelled_callers_do_not_stall_the_queue(clock):
     await asyncio.wait_for(calls[-1], 10)
     clock.now_s += 1
     assert queue.get_delay_s("calls") == 0
+
+
+async def test_handshakes_that_time_out_do_not_use_up_the_share_of_later_ones(core, clock, monkeypatch):
+    async def send_reports():
+        while True:
+            await server.wait_for_admission(Peer("hub-0-a", Role.HUB), REPORT_HUB.name)
+            clock.now_s += 10 * SLICE_S
+            names.append("reports")
+
+    async def run_handshake():
+        with contextlib.suppress(TimeoutError):
+            await server._wait_for_handshake_turn()
+            clock.now_s += 10 * SLICE_S
+            names.append("handshakes")
+
+    server, names = CoreHttpServer(create_context(core), core.load_credentials("core-a"), Router()), []
+    with monkeypatch.context() as patch:
+        patch.setattr(asyncio.get_running_loop(), "time", clock.perf_counter)
+        tasks = [asyncio.create_task(send_reports()) for _ in range(10)]
+        while len(names) < 1400:
+            tasks.append(asyncio.create_task(run_handshake()))
+            await asyncio.sleep(0)
+        counts = Counter(names[700:1400])
+        await cancel_tasks(tasks)
+    assert counts == pytest.approx({"reports": 600, "handshakes": 100}, abs=2)
 
 
 async def test_delay_of_reports_is_the_wait_of_the_first_queued_one(core, clock):

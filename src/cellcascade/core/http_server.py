@@ -33,6 +33,7 @@ QUEUE_COSTS = {"releases": 1, "reports": 2, "watches": 8, "batches": 8, "blobs":
 PAUSED_QUEUE_NAMES = ("reports", "batches")
 MAX_HANDSHAKE_WAIT_S = 0.7 * CONNECT_TIMEOUT_S
 """A later handshake would cost its CPU time and then exceed the caller's timeout."""
+MAX_QUEUED_HANDSHAKE_COUNT = 4
 CLIENT_HELLO_TIMEOUT_S = 60.0
 MAX_ACCEPT_COUNT = 64
 """In one iteration of the event loop."""
@@ -49,6 +50,10 @@ class CoreHttpServer(HttpServer):
     @cached_property
     def _queue(self) -> AdmissionQueue:
         return AdmissionQueue()
+
+    @cached_property
+    def _handshake_slots(self) -> asyncio.Semaphore:
+        return asyncio.Semaphore(MAX_QUEUED_HANDSHAKE_COUNT)
 
     def get_report_delay_s(self) -> float:
         return self._queue.get_delay_s("reports")
@@ -74,13 +79,21 @@ class CoreHttpServer(HttpServer):
             async with asyncio.timeout(CLIENT_HELLO_TIMEOUT_S):
                 await wait_until_readable(connection)
             if PRIORITY_PROTOCOL.encode() not in connection.recv(4096, socket.MSG_PEEK):
-                async with asyncio.timeout(MAX_HANDSHAKE_WAIT_S):
-                    await self._wait_for_turn("handshakes")
+                await self._wait_for_handshake_turn()
                 connection.getpeername()  # This raises if the caller has reset the connection.
                 self._queue.end_slice()
             ownership.pop_all()
             tls_context = self._credentials.get_server_context()
             await asyncio.get_running_loop().connect_accepted_socket(runner.server, connection, ssl=tls_context)
+
+    async def _wait_for_handshake_turn(self) -> None:
+        """The timeout ends before the queue, where a cancelled caller would still use up its class's share."""
+        async with asyncio.timeout(MAX_HANDSHAKE_WAIT_S):
+            await self._handshake_slots.acquire()
+        try:
+            await self._wait_for_turn("handshakes")
+        finally:
+            self._handshake_slots.release()
 
     async def _wait_for_turn(self, queue_name: str) -> None:
         await self._queue.wait_for_turn(queue_name, QUEUE_COSTS[queue_name])

@@ -309,13 +309,15 @@ VIOLATED_PROMISES = {
     remove_generation_pin: "generation_match",
 }
 CATCHING_SEEDS = {
-    remove_resumed_waves: 2,
+    remove_resumed_waves: 5,
     remove_branch_retention: 14,
     remove_ledger_transfer: 1,
+    remove_write_quorum: 1,
+    remove_recovery_quorum: 1,
     remove_revocation_confirmation: 5,
     remove_refill: 2,
-    remove_unmerged_releases: 5,
-    remove_stored_hub_set: 4,
+    remove_unmerged_releases: 1,
+    remove_stored_hub_set: 8,
     remove_final_folds: 2,
     remove_guest_registry: 2,
     remove_move_record: 3,

@@ -54,6 +54,22 @@ The gate, the blend and the actions gave identical bits for 120,000 random rows 
 **The 12 to 18% over HTTP did not repeat.** "Before" took 2 and 3% more than 0.5.0, and the suspected generators had under 3% of the samples. The benchmark's own client, aiohttp, could not keep its rate
 on the two CPUs that the labs shared, so those runs were discarded, and a difference that depends on that client is not excluded.
 
+### At full size
+
+`escalation_avalanche` alternated on a quiet machine of 32 cores, with seed 1. `e3395389` also has the other changes since 0.5.0.
+
+| Each run in order | 0.4.3 | `e3395389` |
+| --- | --- | --- |
+| Tower cores | 5.49, 5.34, 4.48 | 5.81, 5.17, 5.18 |
+| Thousands of low-confidence rows | 646, 674, 719 | 609, 708, 706 |
+| On time, % | 99.993, 99.998, 99.999 | 100, 99.979, 99.999 |
+| Late decisions | 18, 0, 0 | 0, **204**, 0 |
+| Local p99.9, ms | 26.5, 9.6, 9.4 | 8.7, 9.1, 8.8 |
+| Steal time, % | 1.47, 0.10, 0.02 | 0.13, 0.05, 0.01 |
+
+The mean is 5% higher, as in the small runs, but the ranges overlap. **The cause of the 204 late decisions is not known,** because the run's history was not kept. With 268 `local_deadline` and 112 `timeout` fallbacks,
+they look like one stall of a process. The first run of the new code failed without a violation. Its low count suggests that the avalanche began too late for the expected share, which was not checked.
+
 ## What stands in the way
 
 The remainder is work that 0.4.3 does not do.

@@ -70,6 +70,9 @@ A hub's row took 0.71 ms there, so the workers were 93% busy and limited the tow
 
 All these runs settled for only 1 s, so they do not check the folds.
 
+With VNNI, on 28 CPUs and with 0.01% steal time, one whole run had **99.987%** on time, no late fallback and all 87 deltas folded. Of its 29 misses, 23 were lost packets, so it is at the floor.
+No run of 0.5.0 was beside it, so it does not show how much of that is the changes. 45% of its escalations had a reduced precision.
+
 ## What stands in the way without VNNI
 
 - **The busiest tower is saturated.** At about 0.35 ms per row it uses 97% of its core, of which the model has 80 points and nothing else more than 5. A slow second then builds a queue, and its rows leave after 20 to 30 ms.

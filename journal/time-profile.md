@@ -152,7 +152,7 @@ The limits are those of the first table. Half the load's time ran a model of 4 M
 | The leading site is lost: the other leads | The lease | | | 4.6 | Waiting for the lease | |
 | **A rollback during both losses,** command to 7,925 towers | 0.15 | **2.3** | **3.1** | **12.8** | 1.1 s in the core, whose loop ran 78%; then waiting for polls. Hubs were 69% idle | The crowded hubs. Their towers moved to a standby, which already had the rollback |
 | 1,075 towers return from a reboot | 0.8 | 5.0 | 7.2 | 8.9 | Starting processes, and waiting for sessions; 68% idle | Slower machines: 5% steal time |
-| `publish` of 4 MB, command to commit | 1 | | | 12 | Waiting for the core | |
+| `publish` of 4 MB, command to commit | 1 | | | 14 | Waiting for the core | |
 | That import, commit to 9,000 towers | 16 | 55 | 71 | 165 | Waiting: 8 s for the hubs' trial, and 45 s for the canaries | Slower machines: 23% steal time |
 | `status`, with 0.8 s for the program's start | 0.9 | 2.2 | | 5.9 | Waiting for the core | |
 
@@ -163,3 +163,43 @@ periods. There was no wrong label, generation or budget. 42,554 of 133 million d
 
 The second run, at `c566b1cb`, had four times the steal time, and left two questions that only another run can answer. Was its import slower because of the machines or of the changes? And does the rollback
 reach the last tower in 5 s, now that towers wait longer for a home hub that has the core?
+
+So a third run followed, at `729836eb`. Each cost about 150 core-hours. All changes ran together here; their own entries have the gain of each:
+[the core's loop](core-event-loop.md), [finalization](fold-finalization.md), [rounds](round-cost.md), [rollbacks](rollback-latency.md), [deltas](delta-latency.md),
+[idle towers](idle-towers.md) and [busy ones](busy-tower-cost.md).
+
+Times are half, 90% and last. The last two columns describe the third run.
+
+| Phase | Limit | Before: 2.1% steal time | Second run: 8.5% | Third run: 1.7% | Up to the 90%, the machines were | The last ones |
+| --- | --- | --- | --- | --- | --- | --- |
+| A local decision: median, p99 and p99.9, ms | 0.1 | 1.7, 14, 37 | 1.9, 26, 74 | 1.7, 13, 34 | Tower processes: 20 to 32% computing, 3% in the kernel, 1 to 13% in the run queue, under 1% on disk | More work: a process's 25 towers activate together |
+| An escalation: median and p99, ms | 18 | 24.3, 52 | 27.0, 55 | 23.8, 52 | Of the mean: 20.6 on the link, 1.4 in the tower, 1.1 unread, 1.0 in the hub | 60% of the misses are tower stalls, and 34% link delay |
+| **Escalations on time** | 99.996% | 98.98% | 95.78% | **99.23%** | | By steal time: 99.9% under 0.3%, 99.5% to 3%, 97.2% above |
+| The lost hub's towers, from 1 s after the loss | | 99.76% | 97.95% | 99.81% | | |
+| Late fallbacks in 133 million decisions | 0 | 42,554 | 258,425 | 30,902 | | |
+| A delta of 9 kB, sealed to acknowledged | 0.07 | 0.32, 2.2, 38 | 0.46, 3.4, 68 | 0.27, 1.7, 22 | Waiting for the hub's control process: 12 to 18% computing, 1 to 16% in the run queue | Not traced |
+| The same with 150 kB | 0.65 | 1.7, 3.9, 52 | 1.9, 4.5, 30 | 1.5, 2.7, 10 | The same | Not traced |
+| **A fold, from the start of its commit until it is final** | 0.15 | 5.6, 11, 20 | 2.4, 5.1, 7.1 | **2.3, 2.9, 4.6** | **Waiting for the core,** whose loop ran 82 to 87% of the time. Hubs were 70% idle | Waiting for others: a rollback's commit came between |
+| Its release to 9,000 towers, in the first round | 0.1 | 0.9, 1.4, 3.7 | 1.1, 1.6, 3.0 | 0.7, 1.2, 1.9 | Waiting for the end of a poll | Slower machines: 4% steal time |
+| The leading site is lost: the other leads | The lease | 4.6 | 4.2 | **7.2** | Waiting for the lease | A fault: etcd had no quorum for at least 2 s. Probably its leader was on the lost site |
+| **A rollback during both losses,** command to 7,925 towers | 0.15 | 2.3, 3.1, 12.8 | 2.3, 3.0, 9.2 | **1.9, 2.2, 3.4** | 1.0 s until the commit, 0.5 s to the hubs, 0.4 s to the towers. The core's loop ran 66% | Slower machines: 4% steal time |
+| 1,075 towers return from a reboot | 0.8 | 5.0, 7.2, 8.9 | 6.5, 11, 18 | 6.0, 8.0, 8.8 | Starting processes, and waiting for sessions; 70% idle | Slower machines: 4% steal time |
+| `publish` of 4 MB, command to commit | 1 | 14 | 9 | 12 | Waiting for the core | |
+| That import, commit to 9,000 towers | 16 | 55, 71, 165 | 68, 124, 225 | 54, 72, 118 | Waiting: 8 s for the hubs' trial, and 45 s for the canaries | Slower machines: 19% steal time |
+| `status`: median and longest | 0.9 | 2.2, 5.9 | 3.1, 4.6 | **3.4, 8.0** | | The longest waited for the new leader |
+| Deltas acknowledged, and folded once | | All 113,333 | All 109,908 | **All 113,625** | | |
+| The last fold, after the load's end | 30: the last delta's period | 63 | 76 | **60.3** | Waiting for the period, and for a trial without traffic | |
+
+**Answer:** no run lost or repeated a delta, or gave a wrong label or generation. The import was slower in the second run because of its machines. The rollback's tail is gone.
+`status` was a second slower throughout. It runs on the first site's host, where the same imports of a fold's process took twice as many samples as in the first run, so that host was probably slower.
+In a small fleet on one machine, it was not slower. The second run also had errors, because rebooted towers on a host with 34% steal time needed over 10 s to respond.
+
+### What stands in the way
+
+| Target | Third run | The obstacle, and its measurement |
+| --- | --- | --- |
+| No unfolded delta two periods after the load's end | 2.01 periods | Towers seal their last delta a period after the load, and the last was acknowledged after 29 s. Its round is due up to a period later, and takes 9 s to fold and finalize |
+| A rollback at 90% of the towers in 2 s | 2.2 s; the last tower meets its 5 s | The command needs 0.35 s to reach the leader past the dead site, and 0.63 s there. Counted from the release, 90% have it after 1.2 s |
+| A fold is final in 1 s | 2.3 s | The leader's one loop sends each hub the patches, the ledger and the receipt, beside 9,000 towers' reports. It runs over 80% of that time. Virtual time, without CPU costs, needs 0.35 s. The next step is a second process for transfers |
+| 99.95% on time | 99.23% | Machines: it is 99.9% on the quietest hosts. And the lab: 25 towers share a process, which stalls for 15 to 43 ms when they all activate a model of 4 MB. Before that import, it was 99.7% |
+| An import within twice its limit | 4.5 times at 90% | The canaries' download and trial take 45 s. On hosts with steal time, the link's rate estimate collapses: [30 ms of jitter](download-scheduling.md) slow 4 MB from 21 s to 64 to 96 s |

@@ -35,6 +35,7 @@ Each entry has a problem, the options that were tried, and their figures at that
 - [Serving dense models](dense-models.md)
 - [A destroyed hub site lost its acknowledged deltas](destroyed-hub-deltas.md)
 - [From a fold's commit until it is final](fold-finalization.md)
+- [Nearly idle towers](idle-towers.md)
 - [A destroyed hub's delta outlived the weights of its lineage](lineage-tips.md)
 - [Canaries download first](download-scheduling.md)
 - [Figures of earlier commits](earlier-figures.md)

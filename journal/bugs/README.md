@@ -14,6 +14,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A generation without its receipt was deleted unarchived after an archive outage](archive-outage-drops-generation.md)
 - [The asyncio client timed out forever in a second event loop](async-client-second-loop.md)
 - [The asyncio client raised `TimeoutError` although it held an answer](async-timeout-discards-fallback.md)
+- [The audit took a manifest's word for a group of folds](audit-trusts-group-start.md)
 - [An avalanche rolled back a healthy import on towers that had no replay](avalanche-after-restart-rejects-import.md)
 - [An avalanche rolled back a healthy import on towers without earlier requests](avalanche-without-replay-rejects-import.md)
 - [The core waited for its third node, and then deleted that node's newer data](awaited-third-node-discarded.md)
@@ -44,6 +45,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A coarse answer lost the hub model's mask](coarse-answer-hides-mask.md)
 - [A hub machine logged `damaged_blobs_deleted` without a disk fault](collected-blob-counted-as-damaged.md)
 - [A rollback that exited with 0 was lost with the core's disks](command-confirmed-without-hub.md)
+- [A command directly after the hubs' return was reported as unconfirmed](command-unconfirmed-after-hubs-return.md)
 - [Commands built on the status of a recovering core](commands-built-on-a-recovering-core.md)
 - [A schema that was accepted as compatible failed every request](compatible-schema-breaks-clients.md)
 - [Two backups into one directory could not be restored](concurrent-backups.md)
@@ -90,6 +92,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [An example row disabled the class-order and precision checks](example-row-replaces-probe-rows.md)
 - [`exclude` reported a recovery that never ran](exclude-reports-false-recovery.md)
 - [`exclude` undid the commands that only that hub had stored](excluded-hub-commands-undone.md)
+- [A saturated site admitted no handshake once some had timed out](expired-handshakes-starve-later-ones.md)
 - [An expired manifest hid that a ledger descends from release 0.2](expired-manifest-hides-inexact-ledger.md)
 - [`export` failed at a restart of the core, and `restore` gave up during its recovery](export-does-not-retry.md)
 - [Fleets that began with 0.4.3 took each other's exports for their own](export-of-another-fleet-counts-as-own.md)
@@ -295,6 +298,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A repeated `remove-tower --push` sent nothing](repeated-member-command-sends-nothing.md)
 - [A push that was repeated after an interruption kept settings that cut a node off](repeated-push-keeps-bad-settings.md)
 - [A later import ended the deferred validation of an earlier one](replaced-import-never-validated.md)
+- [A site with a replaced disk never got the refusals of outliers](replaced-site-lacks-outlier-refusals.md)
 - [One tower's report disabled every push](reported-version-blocks-pushes.md)
 - [On the smallest core budget, reports made a running hub count as down](reports-saturate-control-share.md)
 - [A request that was pipelined behind an `h2c` upgrade offer got no response](request-behind-upgrade-offer-is-dropped.md)
@@ -427,6 +431,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [The upgrade check counted compact rows as changed answers](upgrade-check-counts-reduced-precision.md)
 - [The last step of an upgrade undid a push that was made during it](upgrade-push-undoes-settings.md)
 - [An upgrade removed checks from a rollout that 0.5.0 had begun](upgrade-unchecks-rollout.md)
+- [An upgrade during a read-back held deltas although the archives were intact](upgrade-waits-for-archive-marker.md)
 - [A void fold took its lineage's only weights with it](void-fold-loses-its-base.md)
 - [A waiting publish cancelled a confirmed import after a reboot](waiting-publish-cancels-import.md)
 - [A full tower that awaited its lower bound deleted the model that it had run](waiting-tower-deletes-own-model.md)

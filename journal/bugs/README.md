@@ -401,6 +401,7 @@ Each note gives a bug's cause, and the cost of its fix.
 - [A full tower did not store the model that a rollback had restored from memory](tower-write-back-never-evicts.md)
 - [Towers stayed with a revoked, retired or cut-off hub](towers-stay-with-a-revoked-hub.md)
 - [An outage or a pause ended a trial](trial-clock-runs-without-reports.md)
+- [A trial without traffic held every fold](trial-without-traffic-holds-folds.md)
 - [Generations were validated on trusted rows with the wrong columns](trusted-rows-of-another-schema.md)
 - [A large request at an activation made another caller late](two-model-calls-after-activation.md)
 - [An export that was given as TYPE=FILE lost its metadata](typed-export-drops-gates.md)

@@ -84,24 +84,37 @@ class VirtualCore:
         return msgspec.structs.replace(overlap, required=[])
 
     async def fold_deltas(self, *deltas):
-        head = (await self.get_release()).head
+        """Like a hub, repeat the batch after a conflict with a background commit, and for a new leader."""
+        number = (await self.get_release()).head + 1
+        for _ in range(3):
+            if await self._submit_to_leader(build_batch(*deltas), number):
+                return
+        raise AssertionError(f"three submissions did not result in generation {number}")
+
+    async def _submit_to_leader(self, batch, number):
+        """Return whether generation `number` has become final before another site has taken the lead."""
+        leader_id = await self.get_leader_id()
+
+        def has_other_leader():
+            return any(event["node"] != leader_id for event in self.list_events("leadership_acquired")[-1:])
+
         try:
-            await self.submit_batch(build_batch(*deltas))
-        except ConflictError:  # The site's claim of the round met one of its background commits. A hub retries too.
-            await self.submit_batch(build_batch(*deltas))
-        await self.wait_for_head(head + 1)
+            await self.submit_batch(batch, leader_id)
+        except ConflictError:
+            return False
+        await wait_until(lambda: self._has_head(number) or has_other_leader())
+        return self._has_head(number)
 
     async def wait_for_commit(self, number):
         await wait_until(lambda: self.get_snapshot().state.release.head >= number)
 
     async def wait_for_head(self, number):
         """Wait until generation `number` is committed and, if it is a fold, final."""
+        await wait_until(lambda: self._has_head(number))
 
-        def has_head():
-            release = self.get_snapshot().state.release
-            return release.head >= number and not release.pending_folds
-
-        await wait_until(has_head)
+    def _has_head(self, number):
+        release = self.get_snapshot().state.release
+        return release.head >= number and not release.pending_folds
 
     def get_snapshot(self):
         return max((service.replica.snapshot for service in self.services.values()), key=lambda item: item.record)

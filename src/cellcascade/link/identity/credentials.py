@@ -252,7 +252,7 @@ class Credentials:
             context.set_alpn_protocols([PRIORITY_PROTOCOL, "http/1.1"])
         return context
 
-    def _list_units(self) -> list[x509.NameAttribute[Any]]:
+    def _list_units(self) -> "list[x509.NameAttribute[Any]]":  # It is not generic in cryptography 43.
         return self.read_certificate().subject.get_attributes_for_oid(x509.NameOID.ORGANIZATIONAL_UNIT_NAME)
 
     def _select_server_context(self, connection: ssl.SSLSocket | ssl.SSLObject, *_: object) -> None:
